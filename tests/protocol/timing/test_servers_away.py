@@ -85,6 +85,24 @@ def test_so_may_a_broker(form, host, step):
     assert_as_without_the_fault(street)
 
 
+def test_a_home_that_says_hello_from_another_broker_is_asked_anew_before_it_is_called_silent():
+    """Its hello is all that is heard of it until the brokers are known to be sound."""
+    street, home, sound_at = Street(homes=HOMES), Peer("host", A_HOME), []
+
+    def freeze():
+        Nemesis(street.cluster).freeze_broker(home, AWAY_S)
+        sound_at.append(street.cluster.network.rerouted_at[LEADER])
+
+    def unless_lost(message):
+        is_lost = sound_at and street.cluster.network.now < sound_at[0] + 0.2
+        return None if is_lost and not isinstance(message, m.Hello) else message
+
+    once_at(street.cluster, "sending Begin", 0, freeze)
+    street.alter(A_HOME, object, unless_lost)
+    assert_as_without_the_fault(street)
+    assert street.struck
+
+
 @pytest.mark.parametrize("step", STEPS[:4])
 def test_a_generator_whose_own_way_fails_is_waited_for_until_it_can_be_back(step):
     assert_as_without_the_fault(struck_at(step, lambda cluster: cut_off(cluster, GENERATOR, 8.5)))

@@ -20,7 +20,7 @@ from tests.protocol.street import (
     home_at,
     sharing_a_host,
 )
-from tests.protocol.support import play_until
+from tests.protocol.support import once_at, play_until
 
 GATE_S = 3.0
 
@@ -62,6 +62,16 @@ def test_a_crowd_that_has_died_wins_no_time_for_a_host_that_withholds_its_eviden
     for host in dead:
         street.silence_at_the_gate(host)
     assert street.outcome(A_HOME, *dead).left_out == {A_HOME, *dead}
+
+
+def test_a_host_that_spoils_a_total_and_withholds_its_evidence_is_in_no_second_plan():
+    """Two homes of each cell stall, so the leader lacks homes and asks again."""
+    withholding = misbehaving(Peer("host", A_HOME), "withholds_evidence")
+    street = Street("cells", fleet={"min_share": 0.9}, wrap=withholding)
+    stalling = [street.cluster.network.processes[Peer("host", A_HOME + n)] for n in range(1, 5)]
+    once_at(street.cluster, "sending Begin", 0, lambda: [each.pause(4.0) for each in stalling])
+    assert street.outcome(A_HOME).left_out == {A_HOME}
+    assert street.begun[A_HOME].plan != street.begun[A_HOME + 2].plan
 
 
 def test_a_home_that_lacks_the_last_record_gets_no_time_for_its_disk():

@@ -322,6 +322,8 @@ class Cell:
         self.delivery.greet(host, hello, next(self._greetings))
         self._review(host)
         self._keep_its_copy(host, hello.standing)
+        if self._summing and self._summing.current:
+            self._summing.current.note_back(self._summing.fleet.own_host.get(host, -1))
 
     def _keep_its_copy(self, host: int, said: m.Acted) -> None:
         cell = self._fleets[-1]

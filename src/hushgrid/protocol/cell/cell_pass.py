@@ -110,6 +110,7 @@ class CellPass:
         self._owing_branch: set[int] = set()
         """The roots whose children have had their turn."""
         self._examination: Examination | None = None
+        self._examined: set[int] = set()
         self._due_at = math.inf
         self._not_begun: set[int] = set()
         """Those that may have lost their `Begin`. They get it again with their next ask."""
@@ -147,11 +148,13 @@ class CellPass:
             if self._name_the_liars(false, seals):
                 continue
             if not false:
+                self._exclude_the_spoiler()
                 return total
             if self._examination:
                 log.error("a total is false, and no host is at fault. Check the auditor, and this machine")
                 return NoTotal.FAILED
             self._examination = Examination(self.tally, self.book.context, self._seed_hash)
+            self._examined = set(self.tally.inside)
             self._patiences.cache_clear()
         return NoTotal.BROKEN_OFF
 
@@ -219,6 +222,13 @@ class CellPass:
         setting = self.setting
         may_come_back = is_a_crowd(len(lost), len(setting.hosts)) and self._context.now() < hurry_at
         return may_come_back or int(setting.homes[[*(lost | self.bare)]].sum()) > self._spare_homes
+
+    def _exclude_the_spoiler(self) -> None:
+        """If the total is true since one host alone left the examination, that would spoil the next plan."""
+        gone = self._examined - self.tally.inside - self.bare
+        if len(gone) == 1 and gone <= self.lost:
+            host = gone.pop()
+            self._roster.bar(host, self._roster.complaints.get(host, "silent"))
 
     def _name_the_liars(self, false: list[int], seals: SealsOfASet) -> bool:
         """Leaves out the generators whose rows are false, and whoever an examination has caught."""
@@ -358,10 +368,14 @@ class CellPass:
         self._gone.setdefault(host, complaint)
         self._awaited.discard(host)
 
-    def hear(self, host: int, message: m.HandIn | m.Refusal | m.Echo) -> None:
-        if self._is_away.get(host):  # it may only now learn of the pass, and needs its time to bid
+    def note_back(self, host: int) -> None:
+        """A host that has been away may only now learn of the pass, and needs its time to bid."""
+        if self._is_away.get(host):
             self._is_away[host] = False
             self._debtors.start_again(host)
+
+    def hear(self, host: int, message: m.HandIn | m.Refusal | m.Echo) -> None:
+        self.note_back(host)
         if isinstance(message, m.Echo):
             self._debtors.hear_an_echo(host, message)
         elif host in self.lost:
