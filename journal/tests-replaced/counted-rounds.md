@@ -42,3 +42,6 @@ A model that did not write the change has read that last one. It is as strict, a
 `test_a_dead_host_is_waited_for_a_little_longer_with_each_near_miss_up_to_a_limit` pinned a gain for each near miss, which is no longer the rule.
 `test_a_dead_host_is_waited_for_while_late_answers_keep_coming_up_to_a_limit` keeps its two cases of no gain, and its limit of 1.1 s.
 The test of a packet that is lost twice is unchanged.
+
+A model that did not write the change has read those two. The new test pins its rule as closely, with one more case. The rule itself is *weaker*
+for a burst of near misses: twenty at once now win 0.45 s, not 1.1 s. The known issue on lost packets has the cost.
