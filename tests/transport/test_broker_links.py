@@ -281,7 +281,9 @@ def test_the_broker_stops_delivering_from_a_host_that_is_cut_off(net, monkeypatc
     net.reaches(flooder, victim)
 
 
-@pytest.mark.parametrize(("given", "threads"), [(None, "2"), ("5", "5")])
+@pytest.mark.parametrize(
+    ("given", "threads"), [(None, str(min(4, len(os.sched_getaffinity(0))))), ("5", "5")]
+)
 def test_a_broker_has_few_threads_unless_it_is_given_more(tmp_path, monkeypatch, given, threads):
     monkeypatch.delenv("GOMAXPROCS", raising=False)
     if given:

@@ -27,7 +27,7 @@ from hushgrid.transport.revocations import KeptPages, write_refusing_config
 
 _PROGRAM = "nats-server"
 _LOOK_EVERY_S = 0.25
-_THREADS = 2  # idle ones spin whenever a message comes. See journal/design/cost-of-a-home.md
+_MOST_THREADS = 4  # two hold up the bids, and idle ones spin. See journal/design/cost-of-a-home.md
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -65,7 +65,7 @@ def main(arguments: argparse.Namespace) -> int:
     if os.fork() == 0:
         _keep_a_guard(config, server)
         os._exit(0)
-    os.environ.setdefault("GOMAXPROCS", str(_THREADS))
+    os.environ.setdefault("GOMAXPROCS", str(min(_MOST_THREADS, len(os.sched_getaffinity(0)))))
     os.execv(program, [program, "--config", refusing.name, *_if_partners_port_is_taken(config)])
 
 
