@@ -128,8 +128,6 @@ def majority_offset_s(
     offsets_s: Sequence[float], agents: Sequence[int] | np.ndarray, of_agents: int
 ) -> float | None:
     """The latest time that clocks with most of the agents have reached."""
-    counts, reached = agents.tolist() if isinstance(agents, np.ndarray) else agents, 0
-    for clock in sorted(range(len(offsets_s)), key=offsets_s.__getitem__, reverse=True):
-        if 2 * (reached := reached + counts[clock]) > of_agents:
-            return offsets_s[clock]
-    return None
+    latest_first = np.array(offsets_s).argsort()[::-1]
+    place = np.asarray(agents)[latest_first].cumsum().searchsorted(of_agents / 2, "right")
+    return offsets_s[latest_first[place]] if place < len(offsets_s) else None
