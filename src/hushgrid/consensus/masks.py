@@ -7,7 +7,9 @@ message. The bid is added at the gate, which gives the same total.
 
 import hashlib
 from dataclasses import dataclass
+from typing import TypeVar
 
+from hushgrid.market.units import Ints
 from hushgrid.proof import Context, Row, edge_key, edge_mask
 from hushgrid.proof.masks import MASK_BITS
 
@@ -15,8 +17,10 @@ SECRET_ROUNDS = len(MASK_BITS)
 SEED_BYTES = 32
 _HASH_BYTES = 24
 
+Hosts = TypeVar("Hosts", int, Ints)
 
-def edge_number(src: int, dst: int) -> int:
+
+def edge_number(src: Hosts, dst: Hosts) -> Hosts:
     return src << 24 | dst
 
 

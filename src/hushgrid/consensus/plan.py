@@ -60,11 +60,10 @@ def make_plan(edges: Edges, present: Flags, homes: Ints, is_prompt: Flags, cover
     present = with_cover(edges, present, homes, cover)
     edges = edges.take(present[edges.src] & present[edges.dst])
     roles = {host: Role() for host in np.flatnonzero(present).tolist()}
-    layers = {}
-    for src, dst, layer in zip(edges.src.tolist(), edges.dst.tolist(), edges.layer.tolist(), strict=True):
+    for src, dst in edges.ends():
         roles[src].out.append(dst)
         roles[dst].into.append(src)
-        layers[edge_number(src, dst)] = layer
+    layers = dict(zip(_numbers_of(edges).tolist(), edges.layer.tolist(), strict=True))
     _grow_trees(roles, {*np.flatnonzero(present & is_prompt).tolist()})
     return Plan(roles, layers, cover, cover.needed(homes) > 0)
 
@@ -91,14 +90,18 @@ def cut_off(drawn: Edges, agreed: Edges, present: Flags) -> Flags:
     If they have as many, it is the end with fewer edges, since a larger share of them has failed.
     """
     hosts = len(present)
-    numbers = (each.src.astype(np.int64) * hosts + each.dst for each in (drawn, agreed))
-    failed = drawn.take(present[drawn.src] & present[drawn.dst] & ~np.isin(next(numbers), next(numbers)))
+    is_agreed = np.isin(_numbers_of(drawn), _numbers_of(agreed), assume_unique=True)
+    failed = drawn.take(present[drawn.src] & present[drawn.dst] & ~is_agreed)
     failures, edges = (
         np.bincount(np.append(each.src, each.dst), minlength=hosts) for each in (failed, drawn)
     )
     more = failures[failed.src] - failures[failed.dst]
     more = np.where(more == 0, edges[failed.dst] - edges[failed.src], more)
     return 2 * np.bincount(np.append(failed.src[more > 0], failed.dst[more < 0]), minlength=hosts) > edges
+
+
+def _numbers_of(edges: Edges) -> Ints:
+    return edge_number(edges.src.astype(np.int64), edges.dst.astype(np.int64))
 
 
 def _on_the_mainland(edges: Edges, weights: Flags) -> Flags:

@@ -12,7 +12,6 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.units import Flags
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.cell.lasting_seeds import agreed
 from hushgrid.protocol.cell.preparation import Preparation
 
 _FEW_UNTRIED = 0.125
@@ -39,7 +38,7 @@ class Draft:
         self.present = present = self._flags(terms.ready.keys() - terms.barred)
         """The hosts that could have a row."""
         drawn, is_unreliable = terms.preparation.edges, self._flags(terms.unreliable)
-        is_agreed = agreed(drawn, terms.ready)
+        is_agreed = terms.preparation.agreement.among(terms.ready)
         self.lacks_a_seed = bool((present[drawn.src] & present[drawn.dst] & ~is_agreed).any())
         self._edges = edges = drawn.take(is_agreed & ~is_unreliable[drawn.src] & ~is_unreliable[drawn.dst])
         self.is_bare = present & ~with_cover(edges, present, self._homes, cover_in(fleet))

@@ -4,8 +4,7 @@ An edge does if its ends agreed on it, and both have run on since. This only spa
 wrong, the two ends give different hashes, and the edge does not count until it has a new seed.
 """
 
-from collections.abc import Callable, Mapping
-from typing import NamedTuple
+from collections.abc import Callable, Collection, Mapping
 
 import numpy as np
 
@@ -18,12 +17,36 @@ MOST_RENEWALS = 288
 """Hosts take turns to draw new seeds, so a stolen one is of use for a day at most."""
 
 
-class Agreement(NamedTuple):
-    fleet: Fleet
-    preparation: int
-    edges: Edges
-    said: Mapping[int, m.Ready]
-    """By host. It fills up as they answer."""
+class Agreement:
+    """Knows on which of a preparation's edges the two ends have given the same hash."""
+
+    def __init__(self, fleet: Fleet, preparation: int, edges: Edges, said: Mapping[int, m.Ready]) -> None:
+        self.fleet = fleet
+        self.preparation = preparation
+        self.edges = edges
+        self.said = said
+        """By host. It fills up as they answer."""
+        self._compared: dict[int, m.Ready] = {}
+        self._is_agreed = np.zeros(len(edges.src), np.bool_)
+        """By edge, as the answers in `_compared` have it."""
+
+    def among(self, hosts: Collection[int]) -> Flags:
+        """Returns the agreed edges between these hosts. It compares only those that have a new answer."""
+        edges, said, compared = self.edges, self.said, self._compared
+        is_new = self._flags([host for host, ready in said.items() if compared.get(host) is not ready])
+        self._compared = {**said}
+        stale = is_new[edges.src] | is_new[edges.dst]
+        self._is_agreed[stale] = [
+            src in said and dst in said and said[src].sent.get(dst, b"") == said[dst].heard.get(src)
+            for src, dst in edges.take(stale).ends()
+        ]
+        is_in = self._flags(hosts)
+        return self._is_agreed & is_in[edges.src] & is_in[edges.dst]
+
+    def _flags(self, hosts: Collection[int]) -> Flags:
+        flags = np.zeros(self.fleet.hosts, np.bool_)
+        flags[[*hosts]] = True
+        return flags
 
 
 class LastingSeeds:
@@ -45,22 +68,12 @@ class LastingSeeds:
         self._last, self._greeted, self._turn = new, set(), self._turn + 1
         if last is None or last.fleet is not new.fleet:
             return 0, {}
-        keeping = {
-            host: said
-            for host, said in last.said.items()
+        fresh: dict[int, list[int]] = {
+            host: []
+            for host in last.said
             if numbers[host] not in greeted and (host + self._turn) % MOST_RENEWALS and may_keep(host)
         }
-        fresh: dict[int, list[int]] = {host: [] for host in keeping}
-        for src, dst in last.edges.take(~agreed(last.edges, keeping)).ends():
+        for src, dst in last.edges.take(~last.among(fresh)).ends():
             fresh.get(src, []).append(dst)
             fresh.get(dst, []).append(src)
         return last.preparation, fresh
-
-
-def agreed(edges: Edges, ready: Mapping[int, m.Ready]) -> Flags:
-    """Returns the edges whose two ends have given the same hash."""
-    found = [
-        src in ready and dst in ready and ready[src].sent.get(dst, b"") == ready[dst].heard.get(src)
-        for src, dst in edges.ends()
-    ]
-    return np.array(found, np.bool_)

@@ -48,8 +48,8 @@ class Preparation:
         """A host has lost its seeds since it was ready. Only a new preparation mends its edges."""
         self._said: dict[int, m.Ready] = {}
         """By host: its newest, even if it has fallen silent since."""
-        agreement = Agreement(fleet, self.number, self.edges, self._said)
-        self._follows, self._fresh = history.seeds.go_on_to(agreement, may_keep_seeds)
+        self.agreement = Agreement(fleet, self.number, self.edges, self._said)
+        self._follows, self._fresh = history.seeds.go_on_to(self.agreement, may_keep_seeds)
         self._context = context
         self._fleet = fleet
         self._pace = pace
