@@ -191,3 +191,38 @@ With these brokers, the ten messages from the gate to the last act cost 0.3 ms t
 
 The same fleet on two cores is as loaded as 160,000 homes on 32. An interval of one pass committed after 8.4 s, and one of two after 11.4 s, with no more messages in a pass than above.
 Two things grew. Every home asked for the masses, since the ratio came late. And in the first interval the leader moved a cell from a concentrator that was only busy, which made it take 26.5 s.
+
+## What the bids wait for
+
+At 400,000 homes, seven eighths of a cell's bids took 0.6 s, and we blamed the concentrator's one thread. **That guess was wrong.**
+A timer on its stack showed it busy for 0.23 s of those 0.62 s. The broker was the narrowest stage, since its two threads served two cells.
+
+    python -m benchmarks.field --swarm --homes 10000 --intervals 7 --period-s 11 --idle-s 0 --seed 6
+
+This fleet has two brokers of 5,000 homes, as the large runs do. The machine had a load of 50 to 75, so each trial was side by side:
+one broker or two concentrators had the change, in the same run as the others. On so busy a machine more threads also win a larger share of the cores, which flatters them.
+
+| a broker's threads | from `Begin` to seven eighths of the bids: the mean of each cell | the broker's CPU in the run |
+|---|---|---|
+| 4 against 2, with seed 5 | 0.43 and 0.46 s against 0.58 and 0.59 | 26.5 s against 23.2 |
+| the same with the brokers swapped, and seed 6 | 0.40 and 0.36 s against 0.52 and 0.53 | in a third run, 29.0 s against 25.8 |
+| 8 against 4 | 0.49 and 0.50 s against 0.51 and 0.48 | 35.5 s against 31.7 |
+
+**So a broker now has four threads,** or one for each core if those are fewer. That buys 0.14 s for 13% more of its CPU, and so moves away from the aim of 0.5 ms.
+More threads also speed the logins after a lost broker. In one run each, the last came after 9.2 s with six, and after 13.5 s with two.
+
+| other changes | before | after |
+|---|---|---|
+| An edge's hashes are compared once for each answer, and a plan's edges are numbered as arrays. A cell's CPU between two passes, which is mostly a draft | 64 ms | 40 ms |
+| The majority's clock is found with arrays. 2,500 clocks, timed alone | 0.21 ms | 0.11 ms |
+
+Together they save a concentrator about 4%, which is near the noise. A draft matters more than its share, since one that is made after the gate holds up its cell.
+
+| what gained nothing, or was not built | why |
+|---|---|
+| Fewer checks and calls for each packet, in six places | A `Begin` took 10.2 µs against 9.9, and a `HandIn` 14.8 against 15.1, with both versions on one core |
+| Cells of 1,250 homes | Most bids took 0.21 to 0.40 s against 0.30 to 0.45, in one run each, and the passes were no shorter. They wait for slow disks and dead homes |
+| Sealing each `Begin` before the gate | It holds the ladder, which the look chooses. The seal itself is 0.6 µs when warm |
+| A native way in and out | By arithmetic it saves a cell about 0.06 s an interval, in stages that are not the narrowest. It would need a second copy of the rules for sessions |
+| Checking proofs on another thread | They take 60 ms, and are already checked while the cell waits. Only half of that is native code |
+| Messages under 512 bytes | NATS writes a message's first 512 bytes by themselves, and such pieces were 29% of its writes. But no row fits, nor a `Begin` with its ladder |
