@@ -78,7 +78,8 @@ def play(seed: int, dead: range = range(0), sending_s: float = SENDING_S) -> Out
     events = [(tick * timeouts.LEADER_TICK_S, -1, False) for tick in ticks]
     """Each has a time, the host that speaks, and whether it asks for the record."""
     commits, free_at, began = 0, 0.0, time.process_time()
-    delivery.broadcast(deliver, dict.fromkeys(FAR, 2 * (FAR_S - NEAR_S)))
+    for _ in delivery.broadcast(deliver, dict.fromkeys(FAR, 2 * (FAR_S - NEAR_S)), frozenset()):
+        pass
     cpu_s = time.process_time() - began
     while events:
         for host, said in ((peer.number, it) for peers, it in context.end_step().send for peer in peers):

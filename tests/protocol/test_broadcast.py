@@ -85,3 +85,12 @@ def test_a_crowd_that_is_dead_gets_single_copies_ever_more_rarely():
     dead = range(HOMES // 2)
     cell = play(0, dead)
     assert cell.last_act_s < FAR_S + 0.02 and cell.commits < 1.2 * HOMES + 2 * len(dead)
+
+
+def test_hosts_that_were_absent_from_the_pass_make_no_crowd():
+    cell = Cell()
+    cell.broadcast.expect(range(9), absent=range(5, 9))
+    for host, cell.at in enumerate([0.1] * 3 + [0.2] * 2):
+        cell.broadcast.hear_answer(host, cell.at)
+    cell.at = 0.2 + FIRST_RESEND_S + 0.001
+    assert not cell.broadcast.is_under_way()

@@ -105,6 +105,7 @@ class Context:
         self.entropy = senses.entropy
         self.step = Step()
         self._wake_at = math.inf
+        self._has_more_to_do = False
 
     def nonce(self) -> int:
         return int.from_bytes(self.entropy(8)) >> 1
@@ -124,7 +125,14 @@ class Context:
         """Asks for a `Tick` at that time, if the machine would sleep for longer."""
         self._wake_at = min(self._wake_at, at) if self._wake_at > self.now() else at
 
+    def wake_at_once(self) -> None:
+        """Asks for the next `Tick` as soon as this step has been carried out."""
+        self._has_more_to_do = True
+
     def wake_in_s(self, at_most_s: float) -> float:
+        if self._has_more_to_do:
+            self._has_more_to_do = False
+            return 0.0
         left_s = self._wake_at - self.now()
         return min(at_most_s, left_s) if left_s > 0 else at_most_s
 

@@ -36,7 +36,7 @@ def _deliver_before_appending() -> AbstractContextManager[object]:
 
     def hasty(leader: Leader, record: Record) -> Work[None]:
         for cell in leader._resources.concentrator.cells.values():
-            cell.delivery.broadcast(Deliver([record.body], newest=True, greeted=2**62), {})
+            list(cell.delivery.broadcast(Deliver([record.body], newest=True, greeted=2**62), {}, set()))
         return append(leader, record)
 
     return patch.object(Leader, "_append", hasty)

@@ -17,7 +17,6 @@ from hushgrid.proof import Commitment, Row
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.cell.cell import Cell
 from hushgrid.protocol.cell.proof_book import ProofBook
-from hushgrid.protocol.cell.waiting import Waiting
 from hushgrid.protocol.receipts import codes_of
 from hushgrid.protocol.signing import hello_statement
 from hushgrid.protocol.work import Work, until
@@ -141,7 +140,7 @@ class StandInCell(Cell):
         yield from ()
         return m.Begun(0, None)
 
-    def _deliver(self, waiting: Waiting) -> Work[m.Delivered]:
+    def _deliver(self, sending: Work[None], give_up_at: float) -> Work[m.Delivered]:
         while len(self._fleets) > 1:  # a process has too many cells to keep their older members
             self._fleets.popleft()
         yield from ()

@@ -1,11 +1,18 @@
 """A lost record costs its home one round trip, and no answer is sent while others may still lack theirs."""
 
+import numpy as np
 import pytest
 
+from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.cell import delivery
 from hushgrid.protocol.device.jobs import FollowRecord
 from hushgrid.protocol.timeouts import FIRST_RESEND_S, QUEUE_S_A_HOST
+from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.simulator.machines import EPOCH
+from tests.protocol.simulated.cells import cluster_of
 from tests.protocol.street import A_HOME, GENERATORS, HOMES, Street
+from tests.protocol.support import once_at
 
 SERVER = "coordinator"
 
@@ -60,3 +67,33 @@ def test_repeats_that_come_while_a_home_is_busy_with_its_record_get_one_answer()
     street.alter_by_receiver(SERVER, m.Commit, lambda peer, said: sent.append(peer.number) or said)
     assert acted_late_s(street) == pytest.approx(1.5, abs=0.05)
     assert sent.count(A_HOME) > 3 and answers.count(1) == 1
+
+
+@pytest.mark.parametrize("form", ["tree", "cells"])
+def test_a_record_that_goes_out_in_several_steps_waits_for_no_tick(monkeypatch, form):
+    monkeypatch.setattr(delivery, "_HOSTS_IN_A_STEP", 4)
+    street = Street(form)
+    street.play()
+    acts = [act.setpoints.acted_at.max() for act in street.cluster.acts if act.setpoints.hash]
+    assert street.outcome() == (set(), {}) and len(acts) == GENERATORS + HOMES
+    assert np.ptp(acts) < 0.02
+
+
+def test_a_host_that_was_absent_from_the_pass_gets_its_record_last():
+    street, sent = Street(), []
+    street.silence_at_the_gate(A_HOME)
+    street.alter_by_receiver(SERVER, m.Committed, lambda peer, said: sent.append(peer.number) or said)
+    assert street.outcome(A_HOME).left_out == {A_HOME}
+    assert (len({*sent}), sent[-1]) == (GENERATORS + HOMES, A_HOME)
+
+
+def test_homes_work_out_the_price_although_the_next_interval_is_overdue():
+    """The last record is held up, so that the ratio has time for its hops, though no home has time to ask."""
+    far = Faults(delay_ms=150.0, spare_servers=True)
+    cluster = cluster_of(3, timetable=Timetable(0.3, EPOCH + 5, 25.0, 3), faults=far)
+    once_at(cluster, "before appending", 2, lambda: setattr(cluster.ledger, "down_until", 8.4))
+    cluster.run()
+    _, second, third = cluster.ledger.records
+    assert third.gate_closed_at < second.committed_at
+    prices = np.concatenate([each.price for each in cluster.own_prices(1)])
+    assert prices.tolist() == [pytest.approx(second.price, abs=0.01)] * cluster.setup.fleet.agents

@@ -6,11 +6,11 @@ it. A far host gets copies of the record in their place, since its round trip wo
 So no loss has to be told from silence, and the hosts hold back their answers until all can have acted. Those
 that are still missing are *late* a moment after nearly all have answered. While a crowd is missing, they are
 late only once no answer has come for a patience. Both waits grow by the time that the answers have taken, so
-when everything is slow, no repeat adds to the queue.
+when everything is slow, no repeat adds to the queue. Hosts that were absent from the pass make no crowd.
 """
 
 from collections import Counter
-from collections.abc import Container
+from collections.abc import Container, Iterable
 
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
@@ -28,8 +28,10 @@ class Broadcast:
         self._context = context
         self._notice = m.Committed(interval)
         self._patience_s = patience_s
-        self.missing: dict[int, m.Commit] = {}
-        """By host that has yet to answer: what it was sent."""
+        self.missing: dict[int, m.Commit | None] = {}
+        """By host that has yet to answer: what it was sent, once it has had its turn."""
+        self._absent: set[int] = set()
+        """Those of them that were absent from the pass."""
         self.answered: set[int] = set()
         self._asks: Counter[int] = Counter()
         self.acted_at = context.now()
@@ -38,31 +40,44 @@ class Broadcast:
         self._late_at = self._quiet_until + quiet_s + patience_s
         self._is_a_crowd = True
 
+    def expect(self, hosts: Iterable[int], absent: Iterable[int]) -> None:
+        self.missing = dict.fromkeys(hosts)
+        self._absent = self.missing.keys() & absent
+
+    def forget(self, host: int) -> None:
+        self.missing.pop(host, None)
+        self._absent.discard(host)
+
     def send(self, commits: dict[int, m.Commit], far: Container[int]) -> None:
-        assert not self.missing
-        self.missing, sends = commits, self._context.step.send
+        self.missing.update(commits)
+        sends = self._context.step.send
         for host in sorted(commits, key=far.__contains__, reverse=True):
             peer, commit = [Peer("host", host)], commits[host]
             sends += Send(peer, commit), Send(peer * _NOTICES, commit if host in far else self._notice)
 
     def hear_ask(self, host: int, ask: m.AskRecord) -> None:
         """A record is far larger than an ask, so it answers no more asks than its notices can have drawn."""
-        if ask.interval == self._notice.interval and host in self.missing:
+        if ask.interval == self._notice.interval and (commit := self.missing.get(host)):
             self._asks[host] += 1
             if self._asks[host] <= _NOTICES * m.ASKS_A_NOTICE:
-                self._context.send([Peer("host", host)], self.missing[host])
+                self._context.send([Peer("host", host)], commit)
 
     def hear_answer(self, host: int, acted_at: float) -> None:
-        if self.missing.pop(host, None) is None:
+        if host not in self.missing:
             return
+        self.forget(host)
         self.answered.add(host)
         self.acted_at = max(self.acted_at, acted_at)
         if self._is_a_crowd:
-            missing = len(self.missing)
+            missing = len(self.missing) - len(self._absent)
             self._is_a_crowd = turnout(missing, missing + len(self.answered)) is not Turnout.NEARLY_ALL
             wait_s = self._patience_s if self._is_a_crowd else timeouts.FIRST_RESEND_S
             took_s = max(0.0, self._context.now() - self._quiet_until)
             self._late_at = self._quiet_until + took_s + wait_s + min(took_s, timeouts.LONGEST_RESEND_S)
+
+    def is_nearly_over(self) -> bool:
+        """Returns whether nearly all have answered, or the missing are late."""
+        return not (self._is_a_crowd and self.is_under_way())
 
     def is_under_way(self) -> bool:
         """Returns whether the missing are still in time. Nothing that can wait goes ahead of them."""

@@ -361,8 +361,7 @@ class Cell:
         self.delivery.ask_for_lost_answers()
         if self._work and isinstance(self._request, m.Deliver):
             self.delivery.catch_up(self._request)
-        if self.delivery.has_had_its_time():
-            self._masses.spread()  # no sooner, or it would hold up the hosts that have yet to act
+        self._spread_the_masses()
         if (
             orders.prepare_at is not None
             and self.delivery.time() >= orders.prepare_at
@@ -373,6 +372,11 @@ class Cell:
             every_s = max(timeouts.SUMMON_EVERY_S, timeouts.WRONG_CLOCK_SHARE * period_s)
             if self._context.now() - self._attendance.summoned_all_at > every_s:
                 self._attendance.summon_all(orders.next_interval)  # their clocks may have been set since
+
+    def _spread_the_masses(self) -> None:
+        """Any sooner, they would hold up the hosts that have yet to act, and the chains would lack those."""
+        if self.delivery.newest.is_nearly_over():
+            self._masses.spread()
 
     def _spread_directory(self) -> None:
         """A pass under an older one goes first, since a host is silent while it adopts a directory."""
@@ -431,7 +435,7 @@ class Cell:
             case m.TraceChain():
                 return self._trace_chain(request)
             case m.Deliver():
-                return self._deliver(self._broadcast(request))
+                return self._deliver(self._broadcast(request), self._context.now() + request.wait_s)
 
     def _trace_chain(self, request: m.TraceChain) -> Work[m.Traced]:
         draw = random.Random(self._context.nonce())
@@ -443,7 +447,7 @@ class Cell:
 
     def _await_hosts(self, inherited: bool) -> Work[m.Begun]:
         """With no period the gate closes after this, so the hosts prepare here."""
-        self._masses.spread()
+        self._spread_the_masses()
         waiting = Waiting(lambda: self._carrying, self._worth_waiting_for(inherited))
         yield from until(lambda: not self._is_settling() and waiting.is_over())
         self._gate_at, self._awaited_interval = self._context.now(), self.delivery.orders.next_interval
@@ -546,11 +550,13 @@ class Cell:
         )
         return went_at_the_gate or self._attendance.may_be_dialling(host)
 
-    def _broadcast(self, request: m.Deliver) -> Waiting:
+    def _broadcast(self, request: m.Deliver) -> Work[None]:
         summing, self._summing, self._complaints = self._summing, None, {}
+        absent = frozenset[int]()
         if summing:
             self._note_complaints(summing.roster)
         if summing and (played := summing.current):
+            absent = self._carrying - self._numbers(summing.fleet, played.present)
             self._masses.expect(played.setting.announce.pass_id, partial(self._chains, summing.fleet, played))
             for host in (
                 self._numbers(summing.fleet, played.overdue | (played.behind & played.lost))
@@ -561,9 +567,7 @@ class Cell:
                     self._stuck_at[host] = acted
         far = self._far(summing) if summing else {}
         self._send_directory()  # it may name the key that has signed
-        self.delivery.broadcast(request, far)
-        give_up_at = self._context.now() + request.wait_s
-        return Waiting(self.delivery.newest.missing.keys, partial(self._owes_a_word, give_up_at))
+        return self.delivery.broadcast(request, far, absent)
 
     def _far(self, summing: CellSumming) -> dict[int, float]:
         """Returns, by host that is far, how much longer its round trip is than the usual one."""
@@ -596,7 +600,9 @@ class Cell:
             and self._context.now() < give_up_at
         )
 
-    def _deliver(self, waiting: Waiting) -> Work[m.Delivered]:
+    def _deliver(self, sending: Work[None], give_up_at: float) -> Work[m.Delivered]:
+        yield from sending
+        waiting = Waiting(self.delivery.newest.missing.keys, partial(self._owes_a_word, give_up_at))
         yield from until(waiting.is_over)
         return m.Delivered(self.delivery.newest.acted_at + self.delivery.orders.offset_s)
 

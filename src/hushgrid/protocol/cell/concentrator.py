@@ -147,7 +147,7 @@ class Concentrator:
             return 0.0
         prepare_at = orders.prepare_at - orders.offset_s
         is_ahead = prepare_at > self._context.now()
-        is_idle = is_ahead and all(cell.delivery.has_had_its_time() for cell in self.cells.values())
+        is_idle = is_ahead and not any(cell.delivery.newest.is_under_way() for cell in self.cells.values())
         return prepare_at if is_idle else 0.0
 
     def draw_graphs(self) -> None:

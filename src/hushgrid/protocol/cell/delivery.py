@@ -8,7 +8,7 @@ setpoint, even by a leader that has been deposed without knowing.
 All hosts are looked at once for each new record or directory. In between, only those that may be behind are.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from dataclasses import dataclass, field
 from functools import cached_property
 
@@ -27,10 +27,12 @@ from hushgrid.protocol.record import MOST_LATE_ACTS, Record, parse_stored
 from hushgrid.protocol.releases import can_join, count_releases
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context
+from hushgrid.protocol.work import Work
 from hushgrid.protocol.world import Membership
 
 BATCH = m.RECORDS_AT_ONCE
 _KEEPERS = 3
+_HOSTS_IN_A_STEP = 128
 _HISTORY_FOR_AN_EMPTY_HOST = 288
 
 
@@ -125,7 +127,7 @@ class Delivery:
 
     def forget(self, host: int) -> None:
         self.hosts.pop(host, None)
-        self.newest.missing.pop(host, None)
+        self.newest.forget(host)
         self.forked.discard(host)
         self._clocks_counted = False
 
@@ -326,26 +328,37 @@ class Delivery:
             )
         return self._may_lack_directory
 
-    def broadcast(self, deliver: m.Deliver, trips_s: Mapping[int, float]) -> None:
-        """`trips_s` says, by far host, how much longer its round trip is than the usual one."""
-        records, now = self._records_of(deliver), self._context.now()
+    def broadcast(self, deliver: m.Deliver, trips_s: Mapping[int, float], absent: Set[int]) -> Work[None]:
+        """Returns the work of sending it. Far hosts go first, and those `absent` from the pass go last.
+
+        `trips_s` says, by far host, how much longer its round trip is than the usual one.
+        """
+        records = self._records_of(deliver)
         assert records.first == records.last
         self._lost_answers.clear()
         due = [h for h, at in self.hosts.items() if at.greeted <= deliver.greeted and at.is_due(records.last)]
+        due.sort(key=lambda host: (host in absent, host not in trips_s))
         quiet_s = max(0.0, min(timeouts.QUEUE_S_A_HOST * len(due), timeouts.SPARE_SHARE * deliver.wait_s))
         self.newest = Broadcast(self._context, records.last, quiet_s, self.orders.settings.silence_s)
-        self.newest.send(
-            {host: self._commit(host, records.for_host(host), deliver.newest, quiet_s) for host in due},
-            trips_s,
-        )
-        wait_s = quiet_s + timeouts.FIRST_RESEND_S
-        for host in due:
-            standing = self.hosts[host]
-            standing.told = records.last + 1
-            standing.records_again = Resend(now + wait_s + trips_s.get(host, 0.0), wait_s)
+        self.newest.expect(due, absent)
+        return self._send_in_steps(due, records, deliver.newest, quiet_s, trips_s)
 
-    def has_had_its_time(self) -> bool:
-        return self.newest.has_had_its_time()
+    def _send_in_steps(
+        self, due: list[int], records: "_Records", newest: bool, quiet_s: float, trips_s: Mapping[int, float]
+    ) -> Work[None]:
+        """So the broker works on the first records while the rest are made, and asks are read in between."""
+        wait_s = quiet_s + timeouts.FIRST_RESEND_S
+        for at in range(0, len(due), _HOSTS_IN_A_STEP):
+            if at:
+                self._context.wake_at_once()
+                yield
+            now, commits = self._context.now(), {}
+            for host in filter(self.newest.missing.__contains__, due[at : at + _HOSTS_IN_A_STEP]):
+                commits[host] = self._commit(host, records.for_host(host), newest, quiet_s)
+                standing = self.hosts[host]
+                standing.told = records.last + 1
+                standing.records_again = Resend(now + wait_s + trips_s.get(host, 0.0), wait_s)
+            self.newest.send(commits, trips_s)
 
     def is_silent(self, host: int) -> bool:
         """It has not answered the broadcast, and has had its time."""
