@@ -42,3 +42,27 @@ def test_a_cell_that_has_moved_waits_for_hosts_that_are_still_calling_when_the_r
         street.delay(host, 5 + 0.2 * turn, m.Hello)
     assert street.outcomes == [ALL_IN] * 2
     assert cluster.ledger.records[1].committed_at > EPOCH + gate_s + 10.5
+
+
+def test_a_host_that_has_changed_brokers_is_summoned_again_soon_if_its_first_hello_is_lost():
+    """The summonses that it missed while it was away had grown seconds apart."""
+    street, gate_s = Street("cells", intervals=2, coordinators=2), 63.0
+    cluster, standby, lost = street.cluster, Peer("concentrator", 0), []
+    network, host, back_s = cluster.network, street.fleet.cell(2).host_numbers[0], gate_s + 15.0
+
+    def lose_those_until_one_after_it_is_back(hello):
+        if any(at >= back_s for at in lost):
+            return hello
+        lost.append(network.now)
+
+    def come_back():
+        process = network.processes[standby]
+        process.deliver(lambda: process.node.receive(Peer("host", host), m.Echo(0)))
+
+    play_until(cluster, gate_s - 0.1)
+    for server in (leader_of(cluster), Peer("concentrator", 1)):
+        cluster.kill(server, 1e6, power_loss=True)
+    street.alter(host, m.Hello, lose_those_until_one_after_it_is_back)
+    network.after(back_s - network.now, come_back)
+    network.rerouted_at[standby] = back_s + 0.5
+    assert street.outcomes == [ALL_IN] * 2 and lost[-1] >= back_s

@@ -95,9 +95,9 @@ class Attendance:
         self._send(self._unanswered)
 
     def hear_an_echo(self, host: int) -> None:
-        """It may have just changed brokers, and lost its summons on the way."""
+        """It may have just changed brokers. Its earlier summonses then say nothing of how slow it is."""
         if summons := self._unanswered.get(host):
-            summons.resend.due_at = -math.inf
+            self._unanswered[host] = summons._replace(resend=Resend())
 
     def awaits(self, host: int, nonce: int | None = None) -> bool:
         summons = self._unanswered.get(host)
