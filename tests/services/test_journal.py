@@ -1,3 +1,6 @@
+import os
+import time
+
 from hushgrid.services.host.journal import FileJournal
 
 
@@ -31,3 +34,12 @@ def test_a_journal_from_before_holds_were_kept_takes_one(tmp_path):
     for interval in range(70):  # more than its drafts
         journal.save("holds", interval, b"new")
     assert (journal.load("record", 0), journal.load("holds", 0)) == (b"old", b"new")
+
+
+def test_a_trial_of_the_disk_times_one_sync_and_leaves_no_file(tmp_path, monkeypatch):
+    journal, syncs = FileJournal(tmp_path, keep=None), []
+    journal.prepare()
+    before = {*tmp_path.rglob("*")}
+    monkeypatch.setattr(os, "fsync", lambda _: syncs.append(time.sleep(0.05)))
+    assert journal.time_a_sync() >= 0.05
+    assert len(syncs) == 1 and {*tmp_path.rglob("*")} == before

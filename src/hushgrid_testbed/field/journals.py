@@ -199,6 +199,10 @@ class HomeJournal:
             raise Crashed
         return len(entries)
 
+    def time_a_sync(self) -> float:
+        """It stands for a prompt disk. The shared file's time would be that of all the homes that start."""
+        return 0.0
+
     def load(self, kind: Kind, interval: int) -> bytes | None:
         return self._disk.load(self._home, kind, interval)
 

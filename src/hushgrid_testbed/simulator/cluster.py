@@ -183,7 +183,7 @@ class Cluster:
 
     def _host(self, process: Process, world: World) -> Node:
         setup, number, moment = self.setup, process.peer.number, partial(self._moment, process)
-        await_a_sync = partial(process.block, _SLOW_SYNC_S * (process.peer in self._slow_disks))
+        sync_s = _SLOW_SYNC_S * (process.peer in self._slow_disks)
         return FaultyHost(
             _Momentous(world, moment),
             _Stage(self, process),
@@ -191,7 +191,7 @@ class Cluster:
             number,
             self._membership(process, setup.fleet.cell(setup.fleet.cell_of(number))),
             setup.timetable,
-            VirtualJournal(self.disks[process.peer], process.true_now, moment, await_a_sync),
+            VirtualJournal(self.disks[process.peer], process.true_now, moment, sync_s, process.block),
             VirtualEquipment(number, self.bids_of, self.ledger, self.acts, moment),
             setup.fleet,
             setup.prover,

@@ -198,8 +198,7 @@ def test_nor_for_a_slow_disk_whose_host_has_restarted_and_forgotten_that(monkeyp
     for host in sorted(cluster._slow_disks):
         cluster.network.after(PERIOD_S + 15, lambda host=host: cluster.kill(host, down_s=1.0))
     assert played(cluster) == [1, 1, 1]
-    first_s, *later_s = logged(caplog, field="took_s")
-    assert max(later_s) < 0.3 and first_s < 0.5  # the first shows whose disks are slow
+    assert max(logged(caplog, field="took_s")) < 0.3
 
 
 @pytest.mark.slow

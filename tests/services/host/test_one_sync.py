@@ -101,7 +101,14 @@ def test_a_slow_disk_does_not_wait_for_the_pass(monkeypatch, period_s):
     town = Town(monkeypatch, period_s, begin_after_s=0.2)
     town.cluster.run()
     assert outcomes(town.cluster) == ALL_IN
-    assert 0 <= town.began_to_save_s("bids", 1) < 0.1
+    assert all(0 <= town.began_to_save_s("bids", interval) < 0.1 for interval in range(INTERVALS))
+
+
+def test_nor_does_one_that_has_saved_nothing_since_it_restarted(monkeypatch):
+    town = Town(monkeypatch, begin_after_s=0.2)
+    town.cluster.network.after(50.0, lambda: town.cluster.kill(SLOW, 1.0))
+    town.cluster.run()
+    assert outcomes(town.cluster) == ALL_IN
     assert 0 <= town.began_to_save_s("bids", LAST) < 0.1
 
 

@@ -137,6 +137,8 @@ static PyObject *py_boot(PyObject *self, PyObject *args) {
     unsigned long long life;
     TAKE("K", &life);
     h->memory.life = life;
+    save(h); /* it tries its disk */
+    h->memory.disk.saving_s = h->save_s;
     Py_RETURN_NONE;
 }
 

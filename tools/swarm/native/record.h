@@ -99,7 +99,6 @@ static void act(home *h, int server, excerpt *record, bool is_newest) {
     m->has_told |= is_newest;
     if (is_newest) m->acted_at = h->now;
     save(h);
-    if (is_newest && !m->disk.saving_s && until_saved_s(h) > rules.prompt_s) m->disk.saving_s = until_saved_s(h);
     end_the_pass(h);
     clear(&m->plans);
     clear(&m->early_branches);

@@ -73,8 +73,7 @@ static void report(home *h, const exchange *x) {
         }
     }
     write_double(&w, fmax(0, h->now + x->cells_clock_s));
-    if (h->memory.disk.saving_s) write_double(&w, h->memory.disk.saving_s);
-    else write_nil(&w);
+    write_double(&w, h->memory.disk.saving_s);
     send_draft(h, x->server, w);
 }
 

@@ -113,7 +113,7 @@ class Cell:
         """With a period, they have their own clocks."""
         if (summing := self._summing) and self._settings.period_s is None:
             ready = summing.planner.preparation.ready
-            slow = [host for host, said in ready.items() if (said.saving_s or 0.0) > timeouts.PROMPT_S]
+            slow = [host for host, said in ready.items() if said.has_a_slow_disk]
             self._context.send(peers(summing.fleet, slow), m.GateClosed(summing.interval))
 
     def _take(self, request: m.CellRequest) -> None:
@@ -297,6 +297,8 @@ class Cell:
             self._masses.answer(host, message)
         elif self._summing:
             self._summing.hear(self._summing.fleet.own_host.get(host, -1), message)
+            if isinstance(message, m.Ready) and message.has_a_slow_disk:
+                self.delivery.confirm_the_clock(host)
 
     def _forget(self, host: int) -> None:
         if self._summing and host in self._summing.fleet.own_host:

@@ -59,6 +59,7 @@ class Standing:
     heard_at: float = 0.0
     markets_offset_s: float = 0.0
     """Of the market's time, when it was heard."""
+    was_told_the_time: bool = False
 
     def is_due(self, interval: int) -> bool:
         """A host with no chain starts from any record, so it gets none ahead of one that it may lack."""
@@ -214,6 +215,12 @@ class Delivery:
             self._readings_checked_at = now
             for host in filter(self._needs_a_new_reading, self.hosts):
                 self._send(host, [], False)
+
+    def confirm_the_clock(self, host: int) -> None:
+        """A host saves its bids at a gate only once it has heard the market's time."""
+        at = self.hosts.get(host)
+        if at and not at.was_told_the_time and self._period_s and self._is_sure_of_the_time():
+            self._send(host, [], False)
 
     def _needs_a_new_reading(self, host: int) -> bool:
         """Of its clocks, which its answer gives. If the market's time has moved, ours may be slewing."""
@@ -440,6 +447,7 @@ class Delivery:
         standing, now = self.hosts[host], self._context.now()
         time, uptime_s = now + self.orders.offset_s, standing.clock.at(now)
         jump = standing.said.jump if self._is_sure_of_the_time() else 0
+        standing.was_told_the_time = True
         return m.Commit(bodies, newest, standing.said.life, time, uptime_s, after_damage, jump, quiet_s)
 
 

@@ -14,8 +14,6 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.preparation import Preparation
 
-_FEW_UNTRIED = 0.125
-
 
 class Terms(NamedTuple):
     """All that a draft follows from."""
@@ -52,14 +50,8 @@ class Draft:
         return self._plan(self.present, self._flags(()))
 
     def of_a_look(self, were_left_out: Collection[int]) -> Plan:
-        """It lacks the single homes that may be slow. So may one that has restarted, if those are few.
-
-        It has no trees, since a lost branch would cost it two more round trips.
-        """
-        ready, is_prompt = self.terms.ready, self._is_prompt()
-        untried = [host for host, each in ready.items() if each.saving_s is None]
-        is_sure = is_prompt & ~self._flags(untried if len(untried) < _FEW_UNTRIED * len(ready) else ())
-        is_in = (is_sure | (self._fleet.host_sizes > 1)) & ~self._flags(were_left_out)
+        """It lacks the single homes that are slow, and trees, whose lost branches cost two round trips."""
+        is_in = (self._is_prompt() | (self._fleet.host_sizes > 1)) & ~self._flags(were_left_out)
         return self._plan(self.present & is_in, self._flags(()))
 
     def _plan(self, present: Flags, is_prompt: Flags) -> Plan:

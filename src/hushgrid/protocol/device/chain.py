@@ -66,8 +66,7 @@ class Chain:
             superseded = self._timetable.period_s is not None and overdue > record.interval
             superseded |= record.interval < self._acted_through
             fresh_until = self._fresh_until(record.interval, record.gate_closed_at, self._clock.latest())
-            now = self._context.now()
-            self._context.do(FollowRecord(record, newest, fresh_until, superseded, agents, down, now))
+            self._context.do(FollowRecord(record, newest, fresh_until, superseded, agents, down))
             self.head = record
             if newest and not superseded:
                 self._told_through = record.interval

@@ -23,12 +23,12 @@ from hushgrid.protocol.device.jobs import (
     CloseGate,
     ConfirmHead,
     EndFreshness,
-    FollowRecord,
     ForeseeSteps,
     GiveAccount,
     RecallCopy,
     Recovered,
     Retry,
+    TryTheDisk,
 )
 from hushgrid.protocol.device.market_clock import MarketClock
 from hushgrid.protocol.device.passes import Passes
@@ -56,6 +56,7 @@ class Device:
         self._membership = membership
         self._idle_s = max(timeouts.IDLE_TICK_S, timeouts.IDLE_TICK_SHARE * timetable.deadline_s)
         self._disk = DiskSpeed()
+        self._has_started = False
         self._passes = Passes(self._context, number, membership, self._disk, self._admit)
         self._life = self._context.nonce()
         self.clock = MarketClock(self._context, timeouts.clock_slack_s(timetable.period_s))
@@ -124,9 +125,8 @@ class Device:
                     self._give_steps(job, result)
                 elif isinstance(job, CloseGate) and job.has_a_slow_disk:
                     self._disk.note(job.interval, self._context.now() - job.asked_at, len(job.agents))
-                elif isinstance(job, FollowRecord) and job.is_for_devices:
-                    waited_s = self._context.now() - job.asked_at
-                    self._disk.note_a_record(job.record.interval, waited_s, len(job.agents))
+                elif isinstance(job, TryTheDisk) and not error:
+                    self._disk.saving_s = result
                 elif isinstance(job, Retry) and result and self._last_commit:
                     self._acknowledge()
                 elif isinstance(job, ConfirmHead) and result:
@@ -143,6 +143,9 @@ class Device:
         wake_in_s = self._clocks_due_at - self._context.now()
         if wake_in_s <= 0 or not self.current:
             wake_in_s = self._mind_the_clocks()
+        if not self._has_started and len(self.agents) == 1:  # after the clocks, so that no hold waits for it
+            self._context.do(TryTheDisk())
+        self._has_started = True
         wake_in_s = min(wake_in_s, self._passes.tick())
         wake_in_s = min(wake_in_s, self._checks.tick(self._cells))
         if self._head_request:

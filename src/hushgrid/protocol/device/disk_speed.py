@@ -6,17 +6,12 @@ from hushgrid.protocol import timeouts
 class DiskSpeed:
     def __init__(self) -> None:
         self.saving_s: float | None = None
-        """The longest wait of the newest interval. None until it has saved a bid, or a record slowly."""
+        """The longest wait of the newest interval, or before any that of a trial. None until that is over."""
         self._interval = -1
 
     @property
     def is_slow(self) -> bool:
         return (self.saving_s or 0.0) > timeouts.PROMPT_S
-
-    def note_a_record(self, interval: int, waited_s: float, agents: int) -> None:
-        """A host that has just started saves a record before its next gate, which may show a slow disk."""
-        if self.saving_s is None and agents == 1 and waited_s > timeouts.PROMPT_S:
-            self.note(interval, waited_s, agents)
 
     def note(self, interval: int, waited_s: float, agents: int) -> None:
         """Only a single agent's wait counts, since a larger host's is mostly that of reading its bids."""

@@ -124,6 +124,11 @@ class SaveOwnPrices(Job[None]):
 
 
 @dataclass(eq=False)
+class TryTheDisk(Job[float]):
+    """Gives the seconds that one sync takes, so that a slow disk is known before the host's first gate."""
+
+
+@dataclass(eq=False)
 class ProveBids(Job[list[Proved]]):
     context: Context
     members: list[Member]
@@ -154,7 +159,6 @@ class FollowRecord(Job[None]):
     agents: Index
     down: Index
     """Agents that have crashed, and can't act."""
-    asked_at: float
 
     @property
     def is_for_devices(self) -> bool:

@@ -29,6 +29,7 @@ from hushgrid.protocol.messages.fields import (
     Word,
 )
 from hushgrid.protocol.messages.outer import HostSignature
+from hushgrid.protocol.timeouts import PROMPT_S
 
 MAX_PASSES_JOINED = 20
 MAX_PLANS_JOINED = 100
@@ -88,7 +89,11 @@ class Ready(InPass, frozen=True, tag="Ready"):
     asked_at: Seconds
     """That of the last `Prepare`, plus the time since it came. So the cell can tell the round trip."""
     saving_s: Seconds | None
-    """How long a single home's disk took in its last pass. None until it knows: see `DiskSpeed`."""
+    """How long a single home's disk last took. None until it knows: see `DiskSpeed`."""
+
+    @property
+    def has_a_slow_disk(self) -> bool:
+        return (self.saving_s or 0.0) > PROMPT_S
 
 
 class Echo(InPass, frozen=True, tag="Echo"):

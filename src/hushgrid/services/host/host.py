@@ -173,6 +173,8 @@ class Host(Driver):
                 return frozen and frozen._replace(traits=self._traits)
             case jobs.NotePass(announce, agents, fleet):
                 return bidding.note(announce, agents, fleet)
+            case jobs.TryTheDisk():
+                return self._entries.journal.time_a_sync()
             case jobs.ProveBids():
                 return self._prove(job)
             case jobs.CommitToMasks(masking):

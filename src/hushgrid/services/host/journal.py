@@ -10,6 +10,8 @@ those links, and `prepare` makes them again.
 import errno
 import os
 import shutil
+import tempfile
+import time
 from collections import deque
 from collections.abc import Sequence
 from contextlib import suppress
@@ -60,6 +62,9 @@ class Journal(Protocol):
     def save_run(self, entries: Sequence[Entry]) -> int:
         """Save the first, and as many of the next as one sync can take. Returns how many in all."""
 
+    def time_a_sync(self) -> float:
+        """Returns the seconds that a save would take, by a trial. Raises `OSError` if the disk can't."""
+
     def load(self, kind: Kind, interval: int) -> bytes | None:
         """Raises `Damaged` unless it is exactly what was saved."""
 
@@ -99,6 +104,13 @@ class FileJournal:
             by_interval.setdefault(interval, {})[kind] = data
         self._write([(kind, interval) for kind, interval, _ in run], by_interval)
         return len(run)
+
+    def time_a_sync(self) -> float:
+        with tempfile.TemporaryFile(dir=self._folder, buffering=0) as file:
+            began_at = time.monotonic()
+            file.write(b"\0")
+            os.fsync(file.fileno())
+            return time.monotonic() - began_at
 
     def load(self, kind: Kind, interval: int) -> bytes | None:
         name = f"{kind}/{interval}"
