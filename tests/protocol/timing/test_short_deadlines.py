@@ -74,6 +74,17 @@ def test_a_host_that_spoils_a_total_and_withholds_its_evidence_is_in_no_second_p
     assert street.begun[A_HOME].plan != street.begun[A_HOME + 2].plan
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a host that is back at last")
+def test_a_host_that_never_pays_gets_no_third_plan_while_the_leader_waits_for_the_rest_of_an_outage():
+    withholding, plans = misbehaving(Peer("host", A_HOME), "withholds_its_bid"), set()
+    street = Street("cells", fleet={"min_share": 0.9}, wrap=withholding)
+    stalling = [street.cluster.network.processes[Peer("host", A_HOME + n)] for n in range(1, 5)]
+    once_at(street.cluster, "sending Begin", 0, lambda: [each.pause(4.0) for each in stalling])
+    street.alter(A_HOME, m.HandIn, lambda said: plans.add(said.plan) or said)
+    assert street.outcome(A_HOME).left_out == {A_HOME}
+    assert len(plans) == 2
+
+
 def test_a_home_that_lacks_the_last_record_gets_no_time_for_its_disk():
     """The leader is back only after the second gate, when a slow disk would have 6 s more."""
     street = Street(intervals=2, deadline_s=19.0)
