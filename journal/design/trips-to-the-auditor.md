@@ -118,3 +118,15 @@ The spread before is probably the luck of where the leads and members were. **Th
 The auditor's largest are the census, the sums of 160 cells' seals, and reading the record's lists twice.
 `python -m benchmarks.auditor` gives 44 µs a proof at 78 prices, against a roofline of about 30. The native check is a seventh of that, and
 the rest is hashes and key set-ups in libraries, spread over many calls. Both were left alone.
+
+## A member that has restarted
+
+A replica used to stay away from its own member for good once that had restarted, since a restart breaks [the trace](tracing-the-shared-log.md).
+But the first member restarts while a new etcd is founded. In one run of 400,000 homes the replica had left it by then, and drew the lead to another site.
+At the median, consulting then took 0.08 s for 0.05, saving 0.12 for 0.08, opening 0.30 for 0.14, and signing 0.18 for 0.12. That run's machines were also noisier.
+
+| option | outcome |
+|---|---|
+| Start the replicas after their etcd | It mends one run, and not a rolling upgrade |
+| Go back, and break the trace | The leader would lose its term for a member's restart |
+| **Go back once the member has the same head as the one in use** | Chosen. The replica notes when the process began, reads its head, and then reads that of the member which it has traced. Both reads need a quorum. A later restart still breaks the trace |

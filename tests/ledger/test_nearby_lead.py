@@ -9,6 +9,7 @@ import pytest
 
 from hushgrid.ledger.audit.location import open_audit_log
 from hushgrid.ledger.etcd import EtcdLedger
+from hushgrid.ledger.gateway import Gateway
 from hushgrid.ledger.nearby_lead import drawing_the_lead
 from hushgrid.market.timetable import Timetable
 from tests.ledger.support import eventually
@@ -29,7 +30,7 @@ def test_the_lead_moves_only_to_the_member_of_a_node_that_wants_it(cluster):
         eventually(lambda: len(asked) > 2 and cluster.etcd_leader() == wanting)
 
 
-def test_a_replica_goes_back_to_a_member_that_was_paused_and_not_to_one_that_has_restarted(cluster):
+def test_a_replica_goes_back_to_a_member_that_was_paused_or_restarted_and_keeps_its_trace(cluster):
     number = (cluster.etcd_leader() + 1) % 3
     own = cluster.ledger.endpoints[number]
     with closing(open_audit_log(cluster.ledger, number)) as log:
@@ -52,5 +53,25 @@ def test_a_replica_goes_back_to_a_member_that_was_paused_and_not_to_one_that_has
 
         cluster.kill(number)
         eventually(has_left)
+        breaks = log.newest().breaks
         cluster.heal()
-        assert log.store.come_home() != own
+        eventually(is_home)
+        assert log.newest().breaks == breaks
+
+
+def test_a_replica_stays_away_from_a_member_that_has_another_log(cluster, monkeypatch):
+    own, post = cluster.ledger.endpoints[0], Gateway._post
+
+    def with_an_empty_log_at_its_own(gateway, url, *rest):
+        answer = post(gateway, url, *rest)
+        return {"header": answer["header"]} if url.startswith(own) else answer
+
+    with closing(open_audit_log(cluster.ledger, 0)) as log:
+        log.newest()
+        cluster.kill(0)
+        eventually(lambda: log.newest() and log.store.come_home() != own)
+        cluster.heal()
+        with monkeypatch.context() as patch:
+            patch.setattr(Gateway, "_post", with_an_empty_log_at_its_own)
+            assert all(log.store.come_home() != own for _ in range(5))
+        eventually(lambda: log.store.come_home() == own)

@@ -47,15 +47,16 @@ class EtcdStore:
         """Goes back to its own member, if it has left that and may. Returns the member that it now asks."""
         if not self._gateway.is_at_its_own:
             with suppress(Unavailable):
-                Gateway(self._client, [self._own_member]).call(
-                    "kv/range", {"key": self._head_key}, within_s=0.4
-                )
-                if self._may_use(self._own_member):
-                    self._gateway.go_back()
+                self._try_its_own(Gateway(self._client, [self._own_member]))
+                self._gateway.go_back()
         return self._gateway.member
 
-    def _may_use(self, member: str) -> bool:
-        return True
+    def _try_its_own(self, own: Gateway) -> None:
+        """Raises `Unavailable`, unless that member is fit for use."""
+        self._head_at(own)
+
+    def _head_at(self, gateway: Gateway) -> Any:
+        return gateway.call("kv/range", {"key": self._head_key}, within_s=0.4).get("kvs")
 
     def close(self) -> None:
         self._client.close()

@@ -24,7 +24,7 @@ import msgspec
 from hushgrid.ledger.audit.restarts import Restarts
 from hushgrid.ledger.audit.store import Fetch, Page
 from hushgrid.ledger.etcd_store import REPORTS, EtcdStore, holds, only_value, put, value_of
-from hushgrid.ledger.gateway import encoded
+from hushgrid.ledger.gateway import Gateway, encoded
 from hushgrid.protocol.ledger import Damaged, Unavailable
 
 T = TypeVar("T")
@@ -110,9 +110,17 @@ class EtcdAuditStore(EtcdStore):
             found = self._gateway.call("kv/range", request).get("kvs", [{}])[0]
             yield value_of(found)
 
-    def _may_use(self, member: str) -> bool:
-        """One that has restarted would break the trace, which costs the leader its term."""
-        return self._restarts.has_kept_running(member)
+    def _try_its_own(self, own: Gateway) -> None:
+        """A restart would break the trace, which costs the leader its term.
+
+        But a process has lost nothing if the member in use, asked after it, has the same head.
+        """
+        start = self._restarts.start_of(own.member)
+        is_level = self._head_at(own) == self._head_at(self._gateway)
+        self._note_restarts()
+        if not (start and is_level):
+            raise Unavailable("its own member is not known to have the whole log")
+        self._restarts.trust(own.member, start)
 
     def _note_restarts(self) -> None:
         if self._restarts.may_have_restarted():

@@ -42,10 +42,13 @@ class Restarts:
         self._asked_at = time.time()
         return has_restarted
 
-    def has_kept_running(self, member: str) -> bool:
-        """Returns whether that member is the process that it was when it last said. Raises `Unavailable`."""
-        before = self._starts.get(member)
-        return bool(before) and before == _STARTED_AT.findall(self._gateway.metrics(member))
+    def start_of(self, member: str) -> list[str]:
+        """Returns when that member's process began, if it says. Raises `Unavailable`."""
+        return _STARTED_AT.findall(self._gateway.metrics(member))
+
+    def trust(self, member: str, start: list[str]) -> None:
+        """The process that began then holds every write, so it no longer counts as restarted."""
+        self._starts[member] = start
 
     def has_run_since(self, since: float) -> bool:
         """Returns whether a majority has run together since then. Each counts its age by its own clock."""
