@@ -3,10 +3,11 @@
 import pytest
 
 from hushgrid.fleet.names import Peer
+from hushgrid.market.timetable import Timetable
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
-from tests.protocol.simulated.cells import FRESH, PERIOD_S, cluster_of
-from tests.protocol.support import outcomes, play_until
+from tests.protocol.simulated.cells import FRESH, HOSTS, PERIOD_S, cluster_of
+from tests.protocol.support import clearing_s, outcomes, play_until
 
 VICTIM, ITS_CELL, SPARE = Peer("concentrator", 1), 2, 3
 
@@ -54,6 +55,35 @@ def test_one_that_was_given_up_in_error_gets_longer_the_next_time(caplog):
     pause_at_gates(cluster, {2: 3.0, 3: 3.0})
     there, back = moves_in(cluster, caplog)
     assert (there[0], back) == (ITS_CELL, (ITS_CELL, VICTIM.number))
+
+
+def starve(cluster, number, pause_s, until_s):
+    """It runs for a moment between pauses. A cell that is new to it adds a pause, for the handshakes."""
+    network = cluster.network
+    process = network.processes[Peer("concentrator", number)]
+
+    def take_a_turn(had):
+        has = {host.number for host in process.linked if host.role == "host"}
+        away_s = pause_s * (1 + len(has - had) / (HOSTS / 3))
+        if network.now < until_s:
+            process.pause(away_s)
+            network.after(away_s + 0.5, lambda: take_a_turn(has))
+
+    take_a_turn(set(range(1 + HOSTS)))
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("pauses_s", [(5.0, 6.0, 7.0), (4.0, 9.0, 13.0), (0.3, 5.0, 6.0), (13.0, 14.0, 15.0)])
+@pytest.mark.parametrize("ahead_s", [0.1, 8.0], ids=["at a gate", "before it"])
+def test_when_they_lack_most_of_their_cpu_the_moves_end_and_the_record_comes(pauses_s, ahead_s, caplog):
+    cluster = cluster_of(2, concentrators=3, timetable=Timetable(300.0, EPOCH + 5, 240.0, 2), min_share=0.9)
+    cluster.network.extra_delay_s |= dict.fromkeys(cluster.hosts, 0.15)
+    play_until(cluster, 305 - ahead_s)
+    for number, pause_s in enumerate(pauses_s):
+        starve(cluster, number, pause_s, until_s=305 + 240)
+    cluster.network.run_until(lambda: cluster.interval == 2, 305 + 240)
+    assert len(moves_in(cluster, caplog)) <= 6
+    assert 10 < clearing_s(cluster)[1] < 80
 
 
 @pytest.mark.parametrize(("concentrators", "moves"), [(4, [(ITS_CELL, SPARE)]), (3, [])])
