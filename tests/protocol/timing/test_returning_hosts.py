@@ -62,3 +62,18 @@ def test_a_host_that_the_ledgers_outage_keeps_behind_is_in_the_pass_that_follows
     street.cluster.ledger.down_until = gate_s + 1.5
     assert street.outcomes == [ALL_IN, ("fresh", {A_HOME}), ("fresh", {A_HOME}), ALL_IN]
     assert street.clearing_s[3] > 1.5
+
+
+@pytest.mark.parametrize("session_s", [0.9, 1.2, 1.8])
+def test_a_far_home_that_must_first_make_a_session_follows_its_cell_in_time(session_s):
+    """Its round trip is 0.6 s, and a session takes two. The others of its cell are there at once."""
+    street = Street("cells", homes=60, first_gate_s=GATE_S)
+    network, far, heir = street.cluster.network, Peer("host", A_HOME), Peer("concentrator", 0)
+    network.extra_delay_s[far] = 0.3
+    play_until(street.cluster, GATE_S - 0.01)
+    assert Peer("concentrator", 1) in network.processes[far].linked
+    street.cluster.kill(Peer("concentrator", 1), down_s=1e6)
+    network.cut([(far, heir)], session_s)
+    network.after(session_s + 0.001, lambda: network.dial(network.processes[far], heir))
+    assert street.outcomes == [ALL_IN] and network.blocked[far, heir]
+    assert street.clearing_s[0] < session_s + 3.5

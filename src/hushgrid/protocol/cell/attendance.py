@@ -136,7 +136,7 @@ class Attendance:
             return True
         if self._context.now() < self.listening_since + timeouts.REDIAL_S:
             has_moved = self._orders.is_serving and len(heard) >= _NEARLY_ALL * len(hosts)
-            return has_moved and not self.are_still_coming()
+            return has_moved and not (self.are_still_coming() or self._may_be_calling())
         most = 2 * len(heard) > len(hosts)
         if most and len(heard) >= len(self.connected):
             return True  # we have long been listening, so the rest are down, and not just slow to dial
@@ -146,6 +146,13 @@ class Attendance:
     def are_still_coming(self) -> bool:
         """Returns whether a host has just answered for the first time."""
         return self._context.now() < self._newcomer_at + self._settings.silence_s
+
+    def _may_be_calling(self) -> bool:
+        """A far host that has no session here needs two round trips for one, and a third to answer."""
+        now, settings = self._context.now(), self._settings
+        return now < self.listening_since + settings.takeover_s or any(
+            now < summons.first_sent_at + settings.silence_s for summons in self._unanswered.values()
+        )
 
     def may_be_dialling(self, host: int) -> bool:
         """This node has just woken from a pause, or a new directory has just reset the host's link.
