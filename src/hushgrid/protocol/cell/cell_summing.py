@@ -110,8 +110,9 @@ class CellSumming:
 
     def plan_ahead(self) -> None:
         """A second pass has no more hosts than the first. It is rare after a look, and so is a third."""
-        played = self.current if self.current and not self.current.setting.is_a_look else None
-        if played is None:
+        if (played := self.current) is None:
+            self.planner.plan_ahead(lambda: self.fleet.carrying, lambda: self._own(self._history.given_up))
+        elif played.setting.is_a_look:
             self.planner.plan_ahead(lambda: self.fleet.carrying)
         elif played.setting.announce.number == 1 and self._membership.fleet.home_count < looks.FEWEST_HOMES:
             self.planner.plan_ahead(lambda: played.present - played.bare)

@@ -73,15 +73,22 @@ class Planner:
     def ready(self) -> set[int]:
         return self.preparation.ready.keys() & self._roster.hosts()
 
-    def plan_ahead(self, among: Callable[[], Set[int]]) -> None:
-        """Draws up the plan that these hosts will probably need, so that the request finds it made."""
+    def plan_ahead(self, among: Callable[[], Set[int]], given_up: Callable[[], Set[int]] = frozenset) -> None:
+        """Draws up the plan that these hosts will probably need, so that the request finds it made.
+
+        If a home would lack cover, it first steps over the hosts that were `given_up` and are still away.
+        """
         preparation = self.preparation
         news = preparation.heard_at, len(preparation.ready)
         is_quiet = self._context.now() >= max(preparation.heard_at, self._drafted_at) + timeouts.DRAFT_EVERY_S
         if is_quiet and not preparation.awaited and news != self._drafted_on:
             self._drafted_at, self._drafted_on = self._context.now(), news
             if hosts := self.ready() & among():
-                _ = self._draft_for(hosts).with_trees
+                draft, away = self._draft_for(hosts), sorted(given_up() - hosts)
+                if away and not preparation.stepped_over and draft.is_bare.any():
+                    self._step_over(away)
+                else:
+                    _ = draft.with_trees
 
     def take_over(self, faltered: set[int], silent: set[int]) -> None:
         """Keeps what the interval had shown before it began again, so as not to wait twice for anyone."""
@@ -115,8 +122,10 @@ class Planner:
             may_differ = stepped_over != self.preparation.stepped_over or self.preparation.has_seen_a_restart
             if request.prompt_only or not (preparations_left and self.without_cover and may_differ):
                 break
-            yield from self._prepare_again(stepped_over)
-        self.faltered |= _among(draft.is_bare & is_cut_off)
+            self._step_over(stepped_over)
+            yield from self.prepare()
+        came_late = _among(draft.is_bare).intersection(self.preparation.stepped_over)
+        self.faltered |= _among(draft.is_bare & is_cut_off) | came_late
         for host in _among(draft.is_bare & ~self.is_unreliable):
             roster.note(host, "isolated")
         for host in self.preparation.invited - self.preparation.ready.keys() - roster.complaints.keys():
@@ -159,13 +168,13 @@ class Planner:
                 return draft
             yield from sleep(self._context, timeouts.TICK_S)
 
-    def _prepare_again(self, stepped_over: list[int]) -> Work[None]:
+    def _step_over(self, hosts: list[int]) -> None:
+        """Begins a new preparation, in which the neighbours of these hosts have backups."""
         were_ready = self.ready()
-        self.preparation = self._new_preparation(stepped_over)
+        self.preparation = self._new_preparation(hosts)
         self.tick(at_once=True)
         for host in self.preparation.invited - were_ready:
             self.preparation.doubt(host)
-        yield from self.prepare()
 
 
 def _among(hosts: Flags) -> set[int]:

@@ -24,6 +24,7 @@ from hushgrid.proof import Commitment, Row, false_rows
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.auditor import rules
+from hushgrid.protocol.cell.patience import is_a_crowd
 from hushgrid.protocol.coordinator.assignment import OWN
 from hushgrid.protocol.coordinator.cells import Cells
 from hushgrid.protocol.coordinator.election import CLEARLY_MORE
@@ -65,6 +66,8 @@ class Summing:
         """By cell and bitmap: how many agents it has, and how many homes."""
         self._lateness = Lateness(resources, cells, gate)
         self._own_passes = 0
+        self._crowd_had_s = 0.0
+        """For how long a cell has waited in vain for a crowd, in an earlier pass."""
         self._has_held = self._may_fall = False
         self._lacked_homes = self._lacked_a_cell = False
         self._too_late: dict[int, Flags] = {}
@@ -88,7 +91,7 @@ class Summing:
         announce, began_at = self.announce or self._begin_a_pass(standing), self._context.now()
         were_all_proved, self._may_fall = True, standing.may_fall
         self._lateness.begin_a_pass()
-        self._ask(announce)
+        self._ask(announce, spent_s=self._crowd_had_s)
         yield from self._ask_the_auditor(announce)  # it refuses at once a pass that it would never open
         yield from self._await_cells(began_at)
         while not self._is_given_up():
@@ -146,6 +149,9 @@ class Summing:
 
     def end_pass(self, outcome: Outcome) -> None:
         self.log(outcome)
+        for cell, summed in self._summed.items():
+            if is_a_crowd((homes := self._fleet.cell(cell).home_count) - self._homes(cell), homes):
+                self._crowd_had_s = max(self._crowd_had_s, summed.took_s)
         self.announce, self.totals, self._summed = None, {}, {}
 
     def log(self, outcome: Outcome) -> None:
@@ -191,12 +197,14 @@ class Summing:
             self.announce, self.passes = exact, exact.number
         return self.announce
 
-    def _ask(self, announce: m.Announce, settled: Collection[int] = ()) -> None:
-        """It asks each cell that has an agent left to take part. That may make it run a new plan."""
+    def _ask(self, announce: m.Announce, settled: Collection[int] = (), spent_s: float = 0.0) -> None:
+        """It asks each cell that has an agent left to take part. That may make it run a new plan.
+
+        An outage may have missed the last pass of some cells. They wait `spent_s` less for their crowds.
+        """
         whole, fewest_homes, requests = self._fleet, self._fewest_homes(), {}
-        now, hurry_s = self._context.now(), self._hurry_s()
+        now, time, usual_s = self._context.now(), self._resources.time.read(), self._hurry_s()
         late_at = self._lateness.late_at()
-        hurry_at = self._resources.time.read() + hurry_s
         missed = self._gate.generators_missed
         most_s = timeouts.SUMMING_SHARE * max(0.0, self._gate.deadline_at - now)
         for cell in map(whole.cell, whole.cells):
@@ -204,12 +212,13 @@ class Summing:
             if cell.agent_count > (0 if too_late is None else too_late.sum()):
                 homes_needed = fewest_homes - whole.home_count + cell.home_count
                 can_do_without = homes_needed <= 0 and cell.agent_count == cell.home_count
+                hurry_s = max(0.0, usual_s - spent_s) if cell.agent_count == cell.home_count else usual_s
                 due_in_s = late_at - now if can_do_without and late_at > now + hurry_s else most_s
                 requests[cell.cell_number] = m.Sum(
                     announce=announce,
                     version=cell.version,
                     homes_needed=homes_needed,
-                    hurry_at=hurry_at,
+                    hurry_at=time + hurry_s,
                     generators_out=self._gate.operator.generators_out,
                     too_late=b"" if too_late is None else to_bitmap(too_late),
                     due_after_s=max(0.0, min(due_in_s, most_s) - hurry_s),

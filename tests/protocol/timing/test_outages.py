@@ -1,0 +1,75 @@
+"""A carrier takes two fifths of the homes of every cell. They are waited for once, and no link is closed."""
+
+import pytest
+
+from hushgrid.fleet.names import Peer
+from hushgrid.fleet.wiring import host_edges
+from hushgrid.market.timetable import Timetable
+from hushgrid.protocol import messages as m
+from hushgrid.protocol import timeouts
+from hushgrid_testbed.faults.injection import Faults
+from tests.protocol.simulated.cells import HOSTS, cluster_of
+from tests.protocol.street import ALL_IN, GENERATORS, LEADER, Street
+from tests.protocol.support import clearing_s, once_at, outcomes, play_until
+
+HOMES, GATE_S = 100, 20.0
+
+
+def freeze(cluster, hosts) -> None:
+    for host in hosts:
+        cluster.network.processes[Peer("host", host)].pause(1e6)
+
+
+def test_cells_that_had_their_totals_before_it_struck_do_not_wait_again_in_the_second_pass():
+    cluster = cluster_of(1, homes=3000, timetable=Timetable(None, intervals=1))
+    early, late = {*range(1, HOSTS, 3)[:3]}, {*range(2, HOSTS, 3)[:3]}
+
+    def strike():
+        freeze(cluster, early)
+        cluster.network.after(5.0, lambda: freeze(cluster, late))
+
+    once_at(cluster, "sending Begin", 0, strike)
+    cluster.network.run_until(lambda: cluster.interval == 1, 100)
+    assert outcomes(cluster) == [("fresh", early | late)] and cluster.ledger.records[0].passes == 2
+    assert timeouts.HURRY_AFTER_S < clearing_s(cluster)[0] < 22
+
+
+def in_an_outage() -> tuple[Street, set[int]]:
+    """It begins at the first gate, and takes all the usual neighbours of one home."""
+    street = Street(homes=HOMES, intervals=3, first_gate_s=GATE_S, faults=Faults(delay_ms=30))
+    edges, last = host_edges(street.fleet), GENERATORS + HOMES - 1
+    neighbours = {*edges.dst[edges.src == last].tolist(), *edges.src[edges.dst == last].tolist()}
+    away = (neighbours | {*range(GENERATORS, last, 3)}) - {*range(GENERATORS)}
+    play_until(street.cluster, GATE_S - 0.01)
+    freeze(street.cluster, away)
+    return street, away
+
+
+@pytest.mark.slow
+def test_later_intervals_have_their_backup_neighbours_before_the_gate():
+    (street, away), asked_at = in_an_outage(), {}
+    network = street.cluster.network
+    street.alter(LEADER, m.Prepare, lambda said: asked_at.setdefault(said.preparation, network.now) and said)
+    assert street.outcomes[1:] == [("fresh", away)] * 2
+    ahead_s = [-(at - GATE_S) % 60 for at in asked_at.values() if at > GATE_S + 30]
+    assert len(ahead_s) == 4 and all(5 < each <= timeouts.PREPARE_AHEAD_S for each in ahead_s)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("ahead_s", [20.0, 5.0], ids=["before it prepares", "afterwards"])
+def test_homes_that_come_back_before_a_gate_take_part(ahead_s):
+    street, away = in_an_outage()
+    play_until(street.cluster, GATE_S + 120 - ahead_s)
+    for host in away:
+        street.cluster.kill(Peer("host", host), down_s=1.0)
+    assert street.outcomes[1:] == [("fresh", away), ALL_IN] and street.clearing_s[2] < 2
+
+
+@pytest.mark.slow
+def test_homes_that_come_back_one_by_one_after_a_gate_do_not_hold_it_up():
+    street, away = in_an_outage()
+    play_until(street.cluster, GATE_S + 119)
+    street.delay({*range(GENERATORS, GENERATORS + HOMES)} - away, 0.6, m.Ready)
+    for turn, host in enumerate(sorted(away)):
+        street.cluster.kill(Peer("host", host), down_s=0.1 + 0.25 * turn)
+    assert street.outcomes[2][0] == "fresh" and street.outcomes[2][1] < away and street.clearing_s[2] < 4
