@@ -8,6 +8,7 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid_testbed.faults.injection import Faults
+from hushgrid_testbed.simulator.machines import EPOCH
 from tests.protocol.simulated.cells import HOSTS, cluster_of
 from tests.protocol.street import ALL_IN, GENERATORS, LEADER, Street
 from tests.protocol.support import clearing_s, once_at, outcomes, play_until
@@ -32,6 +33,16 @@ def test_cells_that_had_their_totals_before_it_struck_do_not_wait_again_in_the_s
     cluster.network.run_until(lambda: cluster.interval == 1, 100)
     assert outcomes(cluster) == [("fresh", early | late)] and cluster.ledger.records[0].passes == 2
     assert timeouts.HURRY_AFTER_S < clearing_s(cluster)[0] < 22
+
+
+@pytest.mark.parametrize(("ahead_s", "waits_s"), [(20.0, 0.0), (0.01, timeouts.HURRY_AFTER_S)])
+def test_homes_that_were_silent_all_through_the_preparation_have_had_their_time(ahead_s, waits_s):
+    cluster, away = cluster_of(2, timetable=Timetable(60.0, EPOCH + 5, 60.0 * 4, 2)), {*range(1, 10)}
+    play_until(cluster, 65 - ahead_s)
+    freeze(cluster, away)
+    cluster.network.run_until(lambda: cluster.interval == 2, 200)
+    assert outcomes(cluster)[1] == ("fresh", away)
+    assert clearing_s(cluster)[1] == pytest.approx(waits_s, abs=1.0)
 
 
 def in_an_outage() -> tuple[Street, set[int]]:

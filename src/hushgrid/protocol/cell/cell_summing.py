@@ -64,6 +64,9 @@ class CellSumming:
         self._history = attendance.history
         self._history.begin(interval)
         self._given_up_before = set(self._history.given_up)
+        self._began_at = context.now()
+        self._unanswered = {*filter(is_up_to_date, fleet.carrying)}
+        """The hosts that were here when it began to prepare, and have neither answered nor gone since."""
         self._grace = Grace(context, fleet, attendance)
         spare_s = max(settings.silence_s, timeouts.SPARE_SHARE * settings.deadline_s)
         pace = Pace(settings.silence_s, spare_s, membership.fleet.home_count)
@@ -93,6 +96,7 @@ class CellSumming:
             self.planner.preparation.hear(host, message)
             if isinstance(message, m.Ready) and host in self.planner.preparation.ready:
                 self._history.still_silent.discard(self.fleet.host_numbers[host])
+                self._unanswered.discard(host)
         if self.current and isinstance(message, (m.HandIn, m.Refusal, m.Echo)):
             self.current.hear(host, message)
         if self._gossip and isinstance(message, (m.Estimate, m.Echo)):
@@ -105,6 +109,7 @@ class CellSumming:
     def forget(self, host: int) -> None:
         """It has gone, or restarted. A pass goes on asking it, since only its link may have been reset."""
         self.planner.preparation.forget(host)
+        self._unanswered.discard(host)
         if self._announce:
             self.planner.faltered.add(host)
 
@@ -247,11 +252,14 @@ class CellSumming:
     def _await_a_crowd(self, hurry_at: float) -> Work[None]:
         """If a crowd has gone, a broker or a line has probably failed, and they are dialling another.
 
-        One that an earlier interval has waited for in vain is in a longer outage.
+        One that an earlier interval has waited for in vain is in a longer outage. One that has not answered
+        since the cell began to prepare has its time from then.
         """
         expected = self.planner.expected & self.roster.hosts()
         still_away = self._own(self._given_up_before & self._history.given_up)
         if is_a_crowd(len(gone := expected - still_away - self.planner.ready()), len(expected)):
+            if not is_a_crowd(len(gone - self._unanswered), len(expected)):
+                hurry_at = min(hurry_at, self._began_at + timeouts.HURRY_AFTER_S * self._settings.silence_s)
             yield from self._await(gone, len(gone) / 2, hurry_at)
             self.planner.expected = self.planner.ready()
 
