@@ -39,8 +39,15 @@ its next beacon and a dial, and a home that is back is asked at once.
 given up at 13.6 s, a second pass ended at 16.0 s, and the last home had acted at 18.3 s.
 
 At 50,000 homes and three sites, three runs took 18.6, 20.2 and 20.8 s, so **the target of 20 s is narrowly missed.** The slowest cell gave up its last crashed home
-14.3 to 15.0 s after the fault, and not 12.5. Seven eighths of its bids had come 6.9 s after a kill, and 10.9 and 11.9 s after a freeze. We infer that late logins
-kept the wait open, and did not trace it. From there to the last act took 2.5 to 4.4 s.
+14.3 to 15.0 s after the fault, and not 12.5. Seven eighths of its bids had come 6.9 s after a kill, and 10.9 and 11.9 s after a freeze. From there to the last act took 2.5 to 4.4 s.
+
+**The other broker's logins are what is late.** We traced 10,000 homes on two brokers, and froze one. Its 5,000 homes had all left it within 7 s. The survivor, with its two threads,
+took their logins until 13.5 s, and once stalled all its connections for 3 s. The wait ends 1.5 s after the last. These are single runs, on busy cores:
+
+| the broker's threads (`GOMAXPROCS`) | the last login | written off | the interval | a broker's CPU for a home, from the gate |
+|---|---|---|---|---|
+| 2 | 13.5 s | 15.0 s | 19.1 s | 1.4 ms |
+| 6 | 9.2 s | by 12.7 s | 16.4 s | 1.7 ms |
 
 ## Options that lost
 

@@ -42,7 +42,7 @@ What is left is a far home's three round trips, and one wait for the dead. [The 
 ## When a concentrator counts as dead
 
 No one limit serves both a quick fleet and a crowded one. So in a pass the leader waits three times as long as the slowest answer of this interval
-and the last, from 1.5 to 12 s (`coordinator/silence.py`). One that was given up in error lengthens the wait by its own late answer.
+and the last, and at least 1.5 s (`coordinator/silence.py`). One that was given up in error [triples the wait](overload.md#far-less-than-a-third).
 
 The first version had only that. But when all servers suddenly lost two thirds of their cores, the *first* answers came after 1.9 to 2.9 s, and it would have given
 up every one. So a wait of under 4 s now holds only while at least half of the concentrators are prompt. Between gates it is never under 4 s, since
@@ -63,6 +63,13 @@ That is one run.
 
 **Homes are not moved off a slow broker.** A cell's first broker is in its signed roll, and moving costs 2,500 logins. Where a broker and a concentrator
 share a slow machine, the rule mends only the concentrator's part, or gives the cell back. It has not run on many machines.
+
+## A far home that has no session
+
+A cell that had moved went on once 95% of its hosts had answered, and none had for a second. A far home that must first make a session needs three round trips, or 1.8 s.
+So it was left out whenever the others were quick, as in a small cell, or at a standby that had sessions with them. The cell now listens for 2 s at least, and for a second after
+it has summoned a newcomer. That costs up to a second, and only if a host is missing. The simulator shows the fault and the cure. Three runs of 16 real homes did not show it,
+since a cell of under 20 hosts waits for all.
 
 ## Two more mends
 

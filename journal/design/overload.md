@@ -61,6 +61,39 @@ If one passed 4 s its cell moved, and 2,500 handshakes joined the queue. These a
 So a concentrator's silence must be judged against the others'. With a wait of three times their median pause, 50,000 homes on 3 cores in place of 10.3 took 13.3 s, and no cell moved.
 
 The rule that was built is of the same kind. Its one run here was beside a load of 150, so the servers' core was shared. Cells moved nine times, and there was no record after two minutes.
-So a squeeze that is hard enough still feeds itself.
+So a squeeze that was hard enough still fed itself.
 
 We did not squeeze by stopping and continuing each process. That takes nothing from a server that needs under a third of a core.
+
+## Far less than a third
+
+We crowded all servers of 10,000 homes onto one core, beside eight busy loops. The leader gave up all four concentrators in the same moment, after its own stall of 7 s.
+That run then lost its ledger, so it shows only how the loop begins. There were three causes:
+
+- Any concentrator was given up after 4 s, even if all were as silent. Its cells went to nobody, so it dropped their sessions, and the first to answer got them all.
+- The wait never grew past 12 s, and an answer later than that counted as a freeze and lengthened nothing.
+- A cell that heard no host moved every 10 s, though a move can only make slow hosts or brokers slower.
+
+**The rule: a cell moves only if others do better, and each move in error lengthens the wait.** Unless half of the concentrators at work are prompt, a silent one gets three
+times as long. One that answers after it was given up counts as having taken the time that it had, which triples the wait. That replaced the cap of 12 s and the test for a freeze.
+A cell that hears no host waits twice as long after each move. We did not time these parts by themselves.
+
+In `test_slow_concentrators.py`, three concentrators run for 0.5 s between pauses, and each cell that is new to one adds a pause. There are eight cases, with pauses of 0.3 to 15 s and a deadline of 240 s.
+
+| | moves | a fresh record |
+|---|---|---|
+| before | 6 to 160 | none by the deadline in four cases, and after 1 to 129 s in the others |
+| with the rule | none in six cases, and 5 in two | after 11 to 28 s, and after 58 and 66 s in those two |
+
+The two cases that had been quickest, with 1 and 6 s, are now slower. Their cells had happened to land on a concentrator that was awake.
+
+**What it costs.** If most of the concentrators freeze together, their cells move after 12 s and not 4. For two intervals after one has thawed, the next that freezes is given up
+after 4.5 s, or after 12 s if the first froze between gates.
+
+| what we did not build | why not |
+|---|---|
+| Doubling the wait for each cell's own next move, and nothing else | Every cell would still move two or three times. One error says enough about all of them |
+| Never giving one up while most are silent | Two frozen concentrators of three would keep their cells for good, since their machines keep the links up |
+| Comparing with the quickest concentrator | An idle one always looks quick |
+
+Busy loops beside the concentrators alone did not show the loop on real processes. With 14 and 40 of them, the old code took 26 and 38 s, and moved no cell.

@@ -49,7 +49,7 @@ The last is safe by argument alone. In the model, a look at the victim alone in 
 **A wrong belief.** After the first two cures we took the work for done. Then a run of 50,000 homes with a period of 35 s took 31, 39 and 68 s, and left out 1,036 healthy homes in the outage's
 second interval and 5,145 as the rest came back. Some of its cells had lost half, and those of the run of 5,000 had not. That led to the third and fourth cures. We did not run that size again.
 
-**What is left.** A cell waits 15 s for a silent crowd, which may be changing brokers. If it has lost over half, only some rounds of echoes reach half, and each of those starts
+**What was left** is taken up in [a later entry](after-an-outage.md#an-outage-that-leaves-enough-homes). A cell waits 15 s for a silent crowd, which may be changing brokers. If it has lost over half, only some rounds of echoes reach half, and each of those starts
 the wait for an outage anew. So its clock crawls, and the first interval misses its 25 s.
 
 ## Limits
