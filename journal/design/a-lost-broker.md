@@ -49,6 +49,8 @@ took their logins until 13.5 s, and once stalled all its connections for 3 s. Th
 | 2 | 13.5 s | 15.0 s | 19.1 s | 1.4 ms |
 | 6 | 9.2 s | by 12.7 s | 16.4 s | 1.7 ms |
 
+So a broker now has four threads.
+
 ## Options that lost
 
 | | why not |

@@ -97,3 +97,17 @@ after 4.5 s, or after 12 s if the first froze between gates.
 | Comparing with the quickest concentrator | An idle one always looks quick |
 
 Busy loops beside the concentrators alone did not show the loop on real processes. With 14 and 40 of them, the old code took 26 and 38 s, and moved no cell.
+
+### The brokers have a loop of their own
+
+We then put all servers of 10,000 homes on one core, for 150 s beside four busy loops and then alone. These are single runs, on a busy machine.
+
+| | moves in that interval | its record |
+|---|---|---|
+| before | 40 | stale, at the deadline |
+| with the rule | 3 | stale, at the deadline |
+
+**So the moves have ended, and the market still gets no record.** The brokers took over 3 s to answer a ping, so all their homes left them, and a login costs far more than a pass.
+The swarm makes that worse than it would be: its homes give up a dial after 3.5 s however often they have failed, where a real home waits a second longer each time.
+They failed 2,000 times a second to the end. With a trial of the real homes' waits, that fell from 1,200 to 100 a second, but the record was stale too. We did not keep it.
+A longer wait for a ping would cure this, and would add as much to [every frozen broker](a-lost-broker.md).
