@@ -29,6 +29,25 @@ The last came from 50,000 homes, where two runs of three left out enough healthy
 and all among the last to log in. The route was sound by then, but their handshakes were still queued at the standby.
 A cell that is begun under a serving leader waits for those. The pings made cells move before the leader serves, where nothing did.
 
+## Who is last, with 50,000 homes
+
+We suspected the new leader's wait for its cells. Two runs with a log line at each step showed that it is not on the path. These are seconds after the site froze, in the middle of a pass.
+
+| | one run | another |
+|---|---|---|
+| another coordinator leads | 4.0 | 4.3 |
+| it has asked every cell | 7.2 | 7.3 |
+| the cells that did not move have their totals | 12.7 | 17.1 |
+| a moved cell has 97% of its hellos: the first, the last | 10.3, 16.0 | 11.4, 15.5 |
+| its plan is out | 13.1, 17.2 | 14.5, 19.5 |
+| the commit | 19.3 | 21.1 |
+
+A run of 15,000 homes showed why a plan could come 4 s after the hellos. Every home was at a working broker after 12.0 s, but two cells heard their last hello 3 s later.
+A home that has changed brokers is summoned at once. If that summons or its hello was lost, the next came after the pause that had grown while the home was away.
+**That pause now starts anew.** In the simulator, such a home was left out before and takes part now.
+
+On real processes the gain is not shown. Three pairs of runs with 50,000 homes took 66.3, 54.4 and 26.9 s before, and 26.8, 97.0 and 25.9 s after, but other tenants took 150 to 1,340 core-seconds from each.
+
 ## Options that were not built
 
 | option | why not |
@@ -45,6 +64,8 @@ The load generator saves an interval only once all the homes of a process are pa
 
 ## Not done
 
-- A new leader waits for as long as cells keep reporting that they have heard enough, each within 2 s of the last. With 400,000 homes its takeover took 21 s, probably for that reason.
+- A new leader waits for as long as cells keep reporting that they have heard enough, each within 2 s of the last. That wait was under 3 s with 50,000 homes, and was not timed with 400,000.
   Moved cells prepare only after it.
+- A new leader's look waits for drawn cells that have moved, for up to half of the last clearing's time. In one overloaded run of 50,000 homes it ran out after 15 s.
+  That is probably why a look ended 19 s after the fault with 400,000. The pass needs the same cells, so most of that wait would only come later.
 - A home that starts again while its first broker is frozen needs up to 9 s in the load generator. With a period of 30 s, those that crashed in the struck interval can miss the next gate.

@@ -51,8 +51,34 @@ gains the time until the first `Begin`, which is 0.2 s here, and would be a whol
 
 **The act was never held up.** A host saves the record of its own pass after the equipment has moved. Its `Acted` does wait for that sync.
 
+## A disk that is not yet known
+
+At 400,000 homes the first interval took 7.1 s, and the median 4.9. In a second such run, nearly all of its cells waited longest for a slow disk's bid.
+No host had saved anything yet, so none began its sync at the gate. The look took them in and waited for them, and the pass put them in trees.
+A real fleet would pay part of this in every interval, for each slow home that has restarted without missing a record.
+
+| option | verdict |
+|---|---|
+| Treat an unknown disk as slow | Rejected. The cell still could not tell which to leave out of a look, and any home that restarted twice would sit out |
+| Keep the last time on disk | Rejected. It does nothing for a first start, and is one more stored format |
+| **Time one sync at every start** | Chosen. It replaces two special cases: timing a record, and keeping restarted homes out of a look. A slow home says hello 1.5 s later |
+
+**Wrong guess: that the trial would be enough.** In the simulator the sync still began at `Begin`, since a host saves at the gate only once it has heard the market's time,
+which came with a record. So a cell now tells the time to a slow disk that has not heard it. The load generator has no such rule, and would have shown a gain that real homes lacked.
+
+These are three seeds of each in turn, on 16 shared cores, with the size rule switched off so that one cell of two is looked at. `check` objected to that alone.
+The runs were `benchmarks.field --swarm --homes 5000 --cell-hosts 2500 --intervals 2 --period-s 9 --idle-s 0 --slow-hosts 0 --spare-servers`, with seeds 21 to 23.
+
+| seconds | the first interval | its look | its pass | the second interval |
+|---|---|---|---|---|
+| without e5fe631c | 3.49, 3.67, 3.41 | 0.86, 1.16, 0.90 | 2.13, 2.00, 2.01 | 2.42, 2.47, 2.53 |
+| with it | 2.67, 2.66, 2.72 | 0.70, 0.54, 0.70 | 1.50, 1.64, 1.47 | 2.30, 2.80, 2.76 |
+
+Three such pairs with 50,000 homes showed nothing, since other tenants took 150 to 1,340 core-seconds from each run. Their first intervals took 9.9 to 41 s before, and 17 to 90 s after.
+The testbed also makes a first interval harder, and we left that: all of its crashes fall within one second, and later ones over a whole clearing.
+
 ## What is left
 
 - The one sync is still on the path, less whatever runs beside it. A bid is read at its gate, so no design starts it sooner.
 - A host of several agents saves its bids alone if no pass comes within 0.75 s, and then syncs again for the note.
-- A host that restarts learns that its disk is slow from the next record that it saves. Only if it has had none does its sync start at `Begin`.
+- A slow home that starts just before a gate has its trial ahead of its bid's sync.

@@ -103,6 +103,30 @@ At 400,000 homes on three sites the pass began 1.84 s after the gate. The look's
 
 A slow disk's sync begins at the gate and takes 1.5 s, so the pass could not use more than about half a second of any such gain.
 
+### A look, tick by tick
+
+Later the look took 0.9 s at 400,000 homes, while 93% of the cores waited. So we traced twelve looks at one cell of 2,500, on one machine with the standard faults but no stalling homes.
+The median one ended 0.54 s after the gate. Far homes and slow disks are not in it, and the leader already goes on with the first 13 cells of 16.
+
+| seconds after the gate, on one machine | on 119 machines, for the median cell of two intervals | what ends |
+|---|---|---|
+| 0.04 | 0.14 | the token, the orders and the plan |
+| 0.24 | 0.40 | one thread has taken 2,400 bids. About 50 are lost on the way, and up to four homes have crashed |
+| 0.44 | 0.60 to 0.66 | the lost bids have been asked for again, which takes up to two round trips. The dead are timed meanwhile |
+| 0.52 | 0.80 to 0.97 | their neighbours' keys |
+
+**Nothing in it was changed.** The gains below are estimates from those tables, and none was built.
+
+| option | would gain | why not |
+|---|---|---|
+| Draw a fifth of the cells, and go on with the first 13 of 32 | 0.1 s | Each home could be in twice as many blurred totals, and the operator's own members could fill four fifths of the set |
+| Go on with 8 cells of 16 | 0.1 s | The same crowd is thinner, and the window half as wide again |
+| Half of the homes, in twice as many cells | 0.1 s | Each home would lose half of its neighbours, and so of its cover |
+| Ask for a silent home's keys during its patience | 0.08 s | All of its edges would be shown while it may still be alive |
+| Have the other cells sound out their homes during the look | nothing here | The testbed's crashes begin with a cell's first `Begin`. It would find the few real homes that die between the preparation and the gate |
+| Draw up the look's plan before the gate | 0.02 s | Every cell would pay for it, and nine in ten for nothing |
+| Begin the other cells' pass at the gate, aimed by the generators | 0.5 s, when it hits | The drawn cells would be last. It misses a quarter of the intervals with jumps, and those get slower |
+
 ## Shorter ladders
 
 A pass after a look has about 110 prices at 50,000 homes, and 60 at 400,000. The weighed blur sets that: at 50,000 it is worth 26 steps of the grid either way at one deviation, and a miss costs a whole pass.
@@ -132,7 +156,7 @@ So a shortage itself is quick, and **the inelastic market misses its 8 s.** Its 
   A look is worth most when passes are slow, so it now has half of the last clearing's time.
   In the next run, at a load of 50 to 90, six looks of seven placed the window, through jumps from 63 to 9,865 and down to −42. Those six were summed once.
   Their openings took 0.08 to 0.13 s. Their cells took 1.9 to 3.9 s, and 12 s in the first interval, against 6 to 24 s for the pass. That machine was too busy to show the gain in time.
-- **Trusting a host that has just restarted.** It can't say that its disk is slow, and counted as prompt. With 2% churn and 1% slow disks, 5,000 homes hold one on average, and it takes 1.5 s. Such hosts now sit out, unless they are many.
+- **Trusting a host that has just restarted.** It can't say that its disk is slow, and counted as prompt. With 2% churn and 1% slow disks, 5,000 homes hold one on average, and it takes 1.5 s. Such hosts then sat out. They now [time their disks as they start](one-sync.md#a-disk-that-is-not-yet-known).
 - **Ignoring a look whose window is over half the grid.** In the inelastic market at 50,000 homes, that kept two passes in 267 of 288 intervals, with 861 prices in all. One pass of 1,258 costs the servers about the same CPU
   by their unit costs, and has one set of waits. So the rule went. The two were not timed against each other.
 
