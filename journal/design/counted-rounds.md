@@ -182,3 +182,16 @@ Of the 14 slowest cells in 480, 12 waited for a far host. The worst have one tha
 
 With three fifths of its hosts cut off, a cell took 57 s at the median in the model (`--trouble carrier --carrier 0.6`). About one round in six happens to draw a live majority,
 and each such round began the wait for an outage again. That wait now ends only with a round that nearly all return, and the cell takes 15.7 s, as it does with two fifths gone.
+
+## A starved machine
+
+On a machine that loses half of its time to other tenants, rounds come back in bunches, so counted time runs slowly. A dead home's bid was then given up 2.2 to 2.9 s after `Begin`, against 1.05 s.
+Two changes were tried in the model, with both the cell and its homes stopped for about half of the time. Neither was kept.
+
+| | half of the cells, and 99%: one seed | another |
+|---|---|---|
+| as it is | 1.82, 2.81 s | 1.76, 2.37 s |
+| a step that comes a tick late counts twice | 1.80, 2.73 s | |
+| four rounds may be in hand, and not two | 1.71, 2.43 s | 1.73, 2.51 s |
+
+The last row's gain did not come back on the second seed, and it slowed an overloaded cell's 99th centile from 5.1 to 6.2 s.
