@@ -57,3 +57,13 @@ Each was run at 8b08a12e or just after. `make lint` holds every reason to a row 
 | X35 | `test_and_each_raises_the_alarm` | Known: "a ratio that differs may be a neighbour's lie" |
 | X37 | `test_a_row_with_no_agent_costs_no_other_home_its_place` | Known: "with no check, nothing says whose the row is". The two tests of a cut [are gone](hosts-clocks-and-bid-files.md), since such a file is now refused. With `unchecked`, the known issue "A damaged or cut bid is cleared" has that case, with no test of its own |
 | X38 | Three tests of `test_meter_values.py` | Known: "a step after a long silence is not counted", "a large step looks like a change of register" and "other load sends the same messages" |
+
+## Tests that changed after 8b08a12e
+
+The same model read these, and did not run them.
+
+| test | verdict |
+|---|---|
+| `test_a_replica_goes_back_to_a_member_that_was_paused_or_restarted_…` | As strict for the new rule, together with its new control. The change notes other members' restarts before it trusts its own, on the store's thread, so no way was found to take up an old disk unnoticed. The control fakes an empty log, and no test puts a real old disk there |
+| `test_homes_act_at_once_and_answer_later_and_date_their_acts` | As strict. It pins the new hold with the same tolerance, and the limit on the acts is unchanged |
+| `test_a_slow_disk_does_not_wait_for_the_pass`, and `test_nor_for_a_slow_disk_whose_host_has_restarted_…` | Stricter. Their limits now hold in the first interval too |
