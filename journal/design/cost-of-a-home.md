@@ -101,7 +101,7 @@ The figures are CPU seconds in eight intervals, or in the last four for huge pag
 | Huge pages for one of two brokers | 14.5 | 15.6 |
 
 So the way in is not slow for its calls. The likely cause is that each home's objects are cold, which a native loop would not change.
-Four threads for a broker showed no gain over two either, in one run each. The load generator was the limit there, so that question is open.
+Four threads for a broker showed no gain over two either, in one run each. The load generator was the limit there, and [a later trial](#what-the-bids-wait-for) did show one.
 In a broker's profile, matching subjects is 4.5%, checking rights 2.5% and write deadlines 2.8%. Writing to homes is 40%.
 
 ## The distance from the roofline
@@ -221,8 +221,21 @@ Together they save a concentrator about 4%, which is near the noise. A draft mat
 | what gained nothing, or was not built | why |
 |---|---|
 | Fewer checks and calls for each packet, in six places | A `Begin` took 10.2 µs against 9.9, and a `HandIn` 14.8 against 15.1, with both versions on one core |
-| Cells of 1,250 homes | Most bids took 0.21 to 0.40 s against 0.30 to 0.45, in one run each, and the passes were no shorter. They wait for slow disks and dead homes |
+| `GOGC=400` or `200`, so that fewer clearings meet a broker's collector | Beside the default, over 11 intervals, most bids took 0.46 s against 0.48, and 0.54 against 0.53. The acts were no sooner, and the peak of memory was 1.6 and 1.1 GB against 0.8 |
+| Cells of 1,250 homes | Most bids took 0.21 to 0.40 s against 0.30 to 0.45, in one run each with four threads for a broker, and the passes were no shorter. They wait for slow disks and dead homes |
 | Sealing each `Begin` before the gate | It holds the ladder, which the look chooses. The seal itself is 0.6 µs when warm |
 | A native way in and out | By arithmetic it saves a cell about 0.06 s an interval, in stages that are not the narrowest. It would need a second copy of the rules for sessions |
 | Checking proofs on another thread | They take 60 ms, and are already checked while the cell waits. Only half of that is native code |
 | Messages under 512 bytes | NATS writes a message's first 512 bytes by themselves, and such pieces were 29% of its writes. But no row fits, nor a `Begin` with its ladder |
+
+### On one machine, the cores are the limit
+
+With 50,000 homes on 32 cores, every role wants its CPU in the same second and a half. These are the cores that each used while the bids came, in three runs of a981a94e
+that lost 110 to 150 core-seconds to other tenants. Another 40 to 80 threads were waiting for a core.
+
+| the load generator and emulators | brokers | concentrators | the auditor's workers |
+|---|---|---|---|
+| 10 to 15 | 7 to 8 | 4 to 7 | 1 to 4 |
+
+So most bids take 1.1 to 2.2 s there, against 0.4 s with cores to spare. A broker's threads made no clear difference: after the first interval,
+the clearings took 5.6 to 6.1 s with four, and 6.0 to 6.6 s with two, in one run each. Four cost the brokers 0.63 ms a home after the gate, and two 0.55.
