@@ -797,7 +797,7 @@ class Judge:
 
     def same_answer(self, n, r, enrolled):
         """The price must be that of all the bids that were fed, whoever the record says took part."""
-        grid = connection(self.h["connection"], r["residual_kw"])
+        grid = connection(self.h["connection"], r["residual_kw"], records.shape(r))
         lo, hi = solve(np.concatenate([*(self.rows(i, n) for i in enrolled), grid]))
         nearest = min(max(r["price"], lo), hi)
         self.hold(
@@ -826,8 +826,8 @@ class Judge:
         parts = {i: b[~np.isin(b[:, 0], gone)] for i, b in parts.items() if b is not None}
         b = np.concatenate(list(parts.values()))
         terms = self.h.get("event_terms", {}).get(n, self.h["connection"])
-        grid = connection(terms, r["residual_kw"])
-        lo, hi = solve(np.concatenate([b, connection(terms, self.unrounded_residual(n, r))]))
+        grid = connection(terms, r["residual_kw"], shape := records.shape(r))
+        lo, hi = solve(np.concatenate([b, connection(terms, self.unrounded_residual(n, r), shape)]))
         self.true_price[n] = lo
         if r["status"] != "fresh" and r["reason"] not in ("shortage", "surplus"):
             return
@@ -871,6 +871,12 @@ class Judge:
             is_metered, is_held = (abs(self.unrounded_residual(n, r) - kw) <= 0.001 for kw in residuals)
             self.hold("D2", is_metered or is_held, "the residual follows the meter", t, f"interval {n}")
             self.counts["residuals from the meter"] += is_metered
+            if "last_kw" in shape and (before := self.ledger[n - 1])["status"] == "fresh":
+                last_kw = before["homes_kw"] + sum(before["generators"].values())
+                text = f"interval {n}: {shape['last_kw']}, truly {last_kw:.3f}"
+                self.hold(
+                    "D56", abs(shape["last_kw"] - last_kw) <= 0.01, "a ramp starts where it was", t, text
+                )
         wholly_told = True
         # A host that never acted counts as if it had. The next record must then name it.
         # So do the homes of one that has lost their bids: only its generators are in the record.

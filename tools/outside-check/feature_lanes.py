@@ -2,6 +2,7 @@
 
 import csv
 import json
+import math
 import shutil
 import time
 from datetime import UTC, datetime
@@ -9,11 +10,13 @@ from decimal import ROUND_HALF_UP, Decimal
 
 import faults
 import internals
+import records
 from clients import ETCD
 from faults import case, kill, strike
 from home_lanes import comes
 from lanes import CELLS, SMALL, lane, newest_record, still_in_the_ledger
 from lie_lanes import STREET, corrupt, tell
+from market import unscheduled
 from misuse_lanes import export
 from rig import PORT, Node, now
 from upgrade_lanes import CONNECTION
@@ -278,3 +281,38 @@ def event(rig):
             mend()
     rig.until(rig.gate(end + 2) + 3)
     expect_credits(rig, export(rig, rig.C[0].config), range(first, end))
+
+
+# The ramp limit and the schedule.
+
+
+@lane("D10 D56", **ON_THE_GRID | {"period": 8, "deadline": 7, "levels": (0.6, 1, 1.5)})
+def schedule(rig):
+    """Four periods are nominated, and the leader dies in each. Every record must aim as schedule.md says."""
+    first, length, prices = rig.interval() + 4, 6, [150, 130]
+    means = [rig.random.randrange(20, 110) for _ in range(4)]
+    posted = {"starts_at": rig.gate(first), "step_s": length * rig.period, "import_kw": means}
+    posted |= dict(zip(("up_price", "down_price"), prices, strict=True))
+    status, text = rig.clients.get(rig.random.choice(rig.C), "/api/nominations", body=json.dumps(posted))
+    rig.expect("D56", status in (200, 202), f"a schedule is taken: {status} {text[:200]}")
+    for period, when in enumerate(("before", "opened", "append", "sent")):
+        rig.until(rig.gate(first + period * length + 1))
+        faults.blow(rig, "kill", "leader", when, 2)
+    rig.until(rig.gate(first + 4 * length) + 4)
+    ledger = export(rig, rig.C[0].config)
+    for n in (n for n in range(first, first + 4 * length) if ledger[n]["status"] == "fresh"):
+        shape, period = records.shape(ledger[n]), (n - first) // length
+        start, kw = first + period * length, means[period]
+        left, step = start + length - n, [*means, kw][period + 1] - kw
+        lean = math.copysign(max(abs(step) - 0.07 * CONNECTION["limit_kw"], 0) / 2, step)
+        owed_kw = shape.get("owed_kw", 0)
+        aim_kw = kw + (owed_kw - (left - 1) * lean) / left - ledger[n]["residual_kw"]
+        is_kept = shape.get("nomination") == [start, start + length, kw, *prices]
+        rig.expect("D56", is_kept, f"a nomination outlasts its leader: {n} has {shape}")
+        rig.expect(
+            "D56", abs(shape.get("aim_kw", 0) - aim_kw) <= 0.01, f"it aims at {aim_kw}: {n} has {shape}"
+        )
+        if not any(ledger[k]["meter_stale"] or ledger[k]["reason"] for k in range(start, n + 1)):
+            nets = (r["import_kw"] - r["residual_kw"] + unscheduled(r["interval"]) for r in ledger[start:n])
+            short_kw = sum(kw - metered_kw for metered_kw in nets)
+            rig.expect("D56", abs(owed_kw - short_kw) <= 0.01, f"it owes {short_kw}: {n} has {shape}")

@@ -82,6 +82,18 @@ def lying(python, orders):
     return [python, Path(__file__).with_name("lying_node.py"), orders]
 
 
+# As a `sitecustomize` for `hushgrid run`. Each of a scenario's liars proves a true bid, and hands in another.
+LIARS_GIVE_FALSE_ROWS = f"""
+import sys
+if sys.orig_argv[-1].startswith("host-"):
+    from hushgrid_testbed.faults import liars
+    def false_row(context, member, secret, claim_kw, fresh):
+        print("{LIE_STRUCK}false_row", flush=True)
+        proved = liars.prove_openly(context, member, secret, 0 * claim_kw, fresh)
+        return proved._replace(input=proved.input + liars.row_of([60 * liars.UNITS_PER_KW] * len(claim_kw)))
+    liars.forge = false_row
+"""
+
 DELIVERS_BEFORE_APPENDING = """
 import time
 from hushgrid.protocol.coordinator.leader import Leader

@@ -3,6 +3,7 @@
 A row is (agent, device, p_max, p_min, price_lo, price_hi).
 """
 
+import itertools
 import zlib
 from collections import defaultdict
 
@@ -62,20 +63,37 @@ def unscheduled(interval):
     return 20.0 + 15 * (interval % 7)
 
 
-def connection(terms, residual_kw):
-    """The grid connection's rows, as grid.md gives them. The first is the residual. An island has none."""
+def connection(terms, residual_kw, shape=None):
+    """The grid connection's rows, as grid.md and schedule.md give them. An island has none.
+
+    The first is the residual. `shape` is a record's field of that name.
+    """
     if not terms:
         return np.zeros((0, 6))
-    wholesale, unlimited = terms["wholesale_price"], 1e9
-    steps = [
-        (residual_kw, residual_kw, 0),
-        (0, -terms["target_kw"], wholesale),
-        (0, terms["target_kw"] - terms["limit_kw"], wholesale + terms["peak_price"]),
-        (0, -unlimited, CAP),
-        (terms["export_limit_kw"], 0, wholesale - terms["export_spread"]),
-        (unlimited, 0, FLOOR),
-    ]
+    wholesale, target, unlimited = terms["wholesale_price"], terms["target_kw"], 1e9
+    bands = [(low + residual_kw, high + residual_kw, *prices) for low, high, *prices in bands_of(shape or {})]
+
+    def price_at(kw):
+        price = wholesale - terms["export_spread"] * (kw < 0) + terms["peak_price"] * (kw > target)
+        price += sum(up * (kw > high) - down * (kw < min(low, target)) for low, high, up, down in bands)
+        return min(max(price, FLOOR), CAP)
+
+    ends = -terms["export_limit_kw"], terms["limit_kw"]
+    edges = {*ends, 0, target, *(kw for band in bands for kw in band[:2] if ends[0] < kw < ends[1])}
+    steps = [(residual_kw, residual_kw, 0), (0, -unlimited, CAP), (unlimited, 0, FLOOR)]
+    for low, high in itertools.pairwise(sorted(edges)):
+        steps.append((*((high - low, 0) if low < 0 else (0, low - high)), price_at((low + high) / 2)))
     return np.array([(-1, 0, most, least, price, price) for most, least, price in steps])
+
+
+def bands_of(shape):
+    """Yields each range of net power that is free, and what it costs to go above and below that."""
+    if ramp := shape.get("ramp"):
+        last_kw, price = shape.get("last_kw"), ramp["ramp_price"]
+        if last_kw is not None:
+            yield last_kw - ramp["ramp_kw"], last_kw + ramp["ramp_kw"], price, price
+    if nomination := shape.get("nomination"):
+        yield shape.get("aim_kw", 0), shape.get("aim_kw", 0), *nomination[3:]
 
 
 def as_csv(rows, interval):

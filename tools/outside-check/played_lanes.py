@@ -38,17 +38,29 @@ class Play:
             self.broken.add(promise)
             print("BROKEN:", promise, what)
 
-    def play(self, promise, scenario, run):
-        """Every interval must be fresh within 5 minutes, and keep B1, B2 and D1. Returns the ledger."""
+    def make(self, scenario):
         seeds = ["--seed", self.seed, "--fault-seed", self.seed]
         sh(self.bin, "scenario", self.scenario, *seeds, *scenario.split())
+
+    def play(self, promise, scenario, run):
+        self.make(scenario)
         sh(self.bin, "run", self.scenario, "--out", self.run, *run.split())
+        return self.judge(promise)
+
+    @staticmethod
+    def table(path):
+        table = pq.read_table(path)
+        return {name: table[name].to_numpy() for name in table.column_names}
+
+    def judge(self, promise):
+        """Every interval must be fresh within 5 minutes, and keep B1, B2 and D1. Returns the ledger."""
         ledger = [json.loads(line) for line in (self.run / "ledger.jsonl").read_text().splitlines()]
-        bids, told = pq.read_table(self.scenario / "bids.parquet"), pq.read_table(self.run / "setpoints")
-        bids, told = ({name: np.array(x) for name, x in t.to_pydict().items()} for t in (bids, told))
+        bids, told = self.table(self.scenario / "bids.parquet"), self.table(self.run / "setpoints")
         self.expect(promise, len(ledger) == bids["interval"].max() + 1, "every interval gets a record")
         for n, r in enumerate(ledger):
             self.expect("D16", records.record_hash(r) == r["hash"], f"the hash of {n}")
+            is_next = (r["interval"], r["prev_hash"]) == (n, ledger[n - 1]["hash"] if n else None)
+            self.expect("B3", is_next, f"{n} follows the record before")
             taken_s = r["committed_at"] - r["gate_closed_at"]
             self.expect(promise, r["status"] == "fresh" and taken_s < 300, f"{n} clears: {r['reason']}")
             if r["status"] != "fresh":
@@ -70,7 +82,10 @@ class Play:
         return ledger
 
     def check(self, run):
-        return sh(self.bin, "check", self.scenario, run, check=False).returncode
+        done = sh(self.bin, "check", self.scenario, run, check=False)
+        if run == self.run:
+            print(done.stdout)
+        return done.returncode
 
 
 @lane

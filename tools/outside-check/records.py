@@ -73,6 +73,12 @@ def record_hash(record):
     return hashlib.sha256(hashed_bytes(record)).hexdigest()
 
 
+def shape(record):
+    """Its ramp limit and nomination, by docs/schedule.md."""
+    fields = (msgspec.msgpack.decode(base64.b64decode(field)) for field in record.get("later_fields", []))
+    return next((field[1] for field in fields if isinstance(field, list) and field[:1] == ["shape"]), {})
+
+
 def numbers(runs):
     return [agent for first, last in runs for agent in range(first, last + 1)]
 

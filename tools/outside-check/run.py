@@ -27,8 +27,10 @@ def play(repo, out, name, seed):
     import boot_lanes  # noqa: F401
     import check
     import feature_lanes  # noqa: F401
+    import field_lanes  # noqa: F401
     import fork_lanes  # noqa: F401
     import lanes
+    import large_lanes  # noqa: F401
     import lie_lanes  # noqa: F401
     import open_lanes  # noqa: F401 (it, and the files that it imports, add theirs to lanes.LANES)
     import played_lanes
