@@ -83,3 +83,12 @@ A market of 2374d0c must first go to 0.3.1, so no lane starts from it. No second
 | `upgrade_behind` | The leader must get the lost records back by itself, and the ledger must be whole | It had to wait for a backup. The nodes of 0.3.1 keep signed records |
 | Both releases have written records | By their count | Their versions no longer differ |
 | D20 | It holds before the upgrade too | 0.3.1 reissues schedules |
+
+## Since the lanes of large fleets
+
+No second reader has checked these rows.
+
+| lane or rule | now | why |
+|---|---|---|
+| D17, a set has enough homes | In `low_share`, from the board's count on, 0.45 of the homes will do. Elsewhere it is still half | [The low share](../../docs/auditor.md#the-low-share) |
+| B2, D2, on a grid connection | The solver adds the steps of the record's ramp limit and nomination. D56 holds those against the record before and what was posted | `init` now sets a ramp limit |

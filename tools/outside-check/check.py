@@ -356,7 +356,9 @@ class Judge:
             self.hold("D17", len({s["pass"] for s in sets}) == len(sets), "a pass has one set", t, which)
             self.hold("D17", len(exact) <= 1, "one set is opened exactly", t, which)
             for s in sets:
-                fewest = max(self.h["min_homes"], len(set(s["left_out"]) - self.generators))
+                share = 0.45 if n >= self.h.get("low_share_from", n + 1) else 0.5
+                homes = s["homes"] + len(set(s["left_out"]) - self.generators)
+                fewest = max(self.h["min_homes"], share * homes)
                 self.hold("D17", s["homes"] >= fewest, "a set has enough homes", t, which)
             for a, b in itertools.pairwise(sets):
                 shrinks = set(a["left_out"]) - self.generators <= set(b["left_out"])

@@ -1,7 +1,5 @@
 """Lanes with the default rules, on fleets that are large enough for the rules that begin at a size."""
 
-import json
-import math
 import time
 
 import faults
@@ -55,10 +53,6 @@ def whole_grid(rig):
     blow(rig, "kill", "leader+homes' host", "opened", 1, limit_s=70)
 
 
-def allowance(rig):
-    return json.loads(rig.clients.ask(rig.leader, "/api/health"))["coordinator"]["low_share"]
-
-
 @lane(
     "D10 D52",
     fleet=((10_000, 0),) * 20 + PLANTS,
@@ -91,6 +85,7 @@ def low_share(rig):
         time.sleep(8)
         mends = [strike(rig, "cut", hosts[:8])]
         next_gate(8, False, "with no count the share stays")
+        rig.history["low_share_from"] = rig.interval() + 1
         rig.authority("rules", "--homes-with", *(f"{kind}=1" for kind in KINDS.split()))
         rig.push()
         record_of(rig, rig.interval() + 1)  # the directory may come after this gate
@@ -107,13 +102,10 @@ def low_share(rig):
         time.sleep(8)
         mends.append(strike(rig, "cut", hosts[11:12]))
         next_gate(12, False, "0.4 will not")
+        said = problems(rig).get("low_share", "")
+        rig.expect("D52", f" {72 - len(low)} are left" in said, f"each interval counts once: {low}, {said}")
         for mend in mends:
             mend()
-    record_of(rig, rig.interval() + 1)
-    left = allowance(rig)
-    rig.expect("D52", left["left"] == 72 - len(low), f"each interval counts once: {left} after {low}")
-    sets = [each["homes"] for _, page in list(rig.history["audit"]) for each in page["sets"]]
-    rig.expect("D52", min(sets) >= math.ceil(0.45 * 200_000), f"no smaller set is opened: {min(sets)}")
 
 
 @lane("D10 D53", disks=True, period=15, deadline=12)
