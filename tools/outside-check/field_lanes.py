@@ -65,14 +65,16 @@ class Field:
         process = psutil.Process(node["pid"])
         return f"{role}-{node['index']}", [process, *process.children(recursive=True)]
 
-    def strike(self, interval, plus_s, kind, roles, hold_s=8):
-        """`run` restarts a node that is killed."""
-        self.until(interval, plus_s - 0.2)
+    def strike(self, interval, plus_s, kind, roles, after="gate", hold_s=8):
+        """`plus_s` counts from the interval's gate or its record. `run` restarts a node that is killed."""
+        self.until(interval, -1)
         names, families = zip(*map(self.pick, roles.split("+")), strict=True)
         family = [process for each in families for process in each]
-        self.until(interval, plus_s)
+        while after == "record" and all(it["interval"] < interval for it in self.said("committed")):
+            time.sleep(0.005)
+        time.sleep(plus_s) if after == "record" else self.until(interval, plus_s)
         send(family, signal.SIGKILL if kind == "kill" else signal.SIGSTOP)
-        print(f"{interval}: {kind} {' '.join(names)}, {plus_s:.2f} s after the gate")
+        print(f"{interval}: {kind} {' '.join(names)}, {plus_s:.2f} s after the {after}")
         if kind == "pause":
             time.sleep(hold_s)
             send(family, signal.SIGCONT)
@@ -137,6 +139,21 @@ def field_failover(play):
     for n, (kind, roles) in enumerate(field.draw.sample(blows, len(blows)), 2):
         field.strike(n, field.draw.uniform(-0.5, 3.5), kind, roles)
     expect_liars_out(field, *field.judge("D11"))
+    field.expect_the_judge_to_agree()
+
+
+@lane
+def field_delivery(play):
+    """Servers die or freeze while a record and its receipts are on their way. `not_acted` must stay true."""
+    blows = [
+        (kind, roles)
+        for roles in ("leader", "concentrator", "broker", "leader+concentrator")
+        for kind in ("kill", "pause")
+    ]
+    field = Field(play, f"--homes 7500 --generators 12 --intervals {len(blows) + 3}", "--coordinators 2", 25)
+    for n, (kind, roles) in enumerate(field.draw.sample(blows, len(blows)), 2):
+        field.strike(n, field.draw.choice([0, 0.1, 0.7]), kind, roles, after="record")
+    field.judge("D11")
     field.expect_the_judge_to_agree()
 
 
