@@ -7,10 +7,10 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.cell import delivery
 from hushgrid.protocol.device.jobs import FollowRecord
-from hushgrid.protocol.timeouts import FIRST_RESEND_S, QUEUE_S_A_HOST
+from hushgrid.protocol.timeouts import FIRST_RESEND_S, HOLD_S_A_HOST
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.simulator.machines import EPOCH
-from tests.protocol.simulated.cells import cluster_of
+from tests.protocol.simulated.cells import altering, cluster_of
 from tests.protocol.street import A_HOME, GENERATORS, HOMES, Street
 from tests.protocol.support import once_at
 
@@ -57,7 +57,8 @@ def test_homes_act_at_once_and_answer_later_and_date_their_acts():
     street.alter("host", m.Acted, lambda said: answers.append(said) or said)
     assert acted_late_s(street) < 0.01
     held_s = [said.acted_ago_s for said in answers if said.next_interval == 1]
-    assert held_s == [pytest.approx(QUEUE_S_A_HOST * (GENERATORS + HOMES), abs=0.004)] * (GENERATORS + HOMES)
+    of_a_home_s = pytest.approx(HOLD_S_A_HOST * (GENERATORS + HOMES), abs=0.004)
+    assert sorted(held_s) == [pytest.approx(0.0, abs=0.004)] * GENERATORS + [of_a_home_s] * HOMES
 
 
 def test_repeats_that_come_while_a_home_is_busy_with_its_record_get_one_answer():
@@ -97,3 +98,15 @@ def test_homes_work_out_the_price_although_the_next_interval_is_overdue():
     assert third.gate_closed_at < second.committed_at
     prices = np.concatenate([each.price for each in cluster.own_prices(1)])
     assert prices.tolist() == [pytest.approx(second.price, abs=0.01)] * cluster.setup.fleet.agents
+
+
+def test_a_record_that_is_later_than_the_time_to_prepare_costs_no_new_seeds():
+    def note(_, message):
+        seeds.extend([message] * (isinstance(message, m.Seed) and cluster.interval > 0))
+        return message
+
+    seeds, far = [], Faults(delay_ms=150.0, spare_servers=True)
+    cluster = cluster_of(2, timetable=Timetable(4.0, EPOCH + 5, 25.0, 2), faults=far, wrap=altering(note))
+    once_at(cluster, "before appending", 0, lambda: setattr(cluster.ledger, "down_until", 7.1))
+    cluster.run()
+    assert ([record.status for record in cluster.ledger.records], seeds) == (["fresh"] * 2, [])

@@ -367,6 +367,7 @@ class Cell:
         if (
             orders.prepare_at is not None
             and self.delivery.time() >= orders.prepare_at
+            and self.delivery.newest.is_nearly_over()  # only hosts that have answered keep their seeds
             and not (self.is_clearing and self._summing)  # one that has just moved prepares as its hosts come
         ):
             self._summing_of(orders.next_interval, self._fleets[-1])

@@ -345,7 +345,7 @@ class Delivery:
         self._lost_answers.clear()
         due = [h for h, at in self.hosts.items() if at.greeted <= deliver.greeted and at.is_due(records.last)]
         due.sort(key=lambda host: (host in absent, host not in trips_s))
-        quiet_s = max(0.0, min(timeouts.QUEUE_S_A_HOST * len(due), timeouts.SPARE_SHARE * deliver.wait_s))
+        quiet_s = max(0.0, min(timeouts.HOLD_S_A_HOST * len(due), timeouts.SPARE_SHARE * deliver.wait_s))
         self.newest = Broadcast(self._context, records.last, quiet_s, self.orders.settings.silence_s)
         self.newest.expect(due, absent)
         return self._send_in_steps(due, records, deliver.newest, quiet_s, trips_s)
@@ -354,14 +354,17 @@ class Delivery:
         self, due: list[int], records: "_Records", newest: bool, quiet_s: float, trips_s: Mapping[int, float]
     ) -> Work[None]:
         """So the broker works on the first records while the rest are made, and asks are read in between."""
-        wait_s = quiet_s + timeouts.FIRST_RESEND_S
+        cell, wait_s = self.cell, quiet_s + timeouts.FIRST_RESEND_S
+        own_hosts = np.flatnonzero(cell.host_sizes > cell.host_homes).tolist()
+        with_generators = {cell.host_numbers[host] for host in own_hosts}
         for at in range(0, len(due), _HOSTS_IN_A_STEP):
             if at:
                 self._context.wake_at_once()
                 yield
             now, commits = self._context.now(), {}
             for host in filter(self.newest.missing.__contains__, due[at : at + _HOSTS_IN_A_STEP]):
-                commits[host] = self._commit(host, records.for_host(host), newest, quiet_s)
+                hold_s = 0.0 if host in with_generators else quiet_s  # their silence soon raises an alarm
+                commits[host] = self._commit(host, records.for_host(host), newest, hold_s)
                 standing = self.hosts[host]
                 standing.told = records.last + 1
                 standing.records_again = Resend(now + wait_s + trips_s.get(host, 0.0), wait_s)
