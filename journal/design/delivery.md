@@ -49,7 +49,7 @@ The generators' lines alone are 720 bytes, and the signatures cover them. Compre
 - **Three notices follow each record.** A home that gets one without the record asks twice, and each ask gets the same `Commit` again.
   Neither end needs a timer. Far homes get copies in place of the notices, since their round trip would end at 1 s.
   By arithmetic some home of 400,000 loses all of that once in 220 intervals. With two notices it would be once in three.
-- **Answers are held back** for 0.25 ms for each host of the cell, since no loss has to be told from them. Each says how long ago its host
+- **Answers are held back,** at first for 0.25 ms for each host of the cell and [now for 0.75](#the-tail-at-400000-homes), since no loss has to be told from them. Each says how long ago its host
   acted, so an interval's times now end with the last act, and not with a slow disk's sync.
 - **Silence is only the fallback,** for a lost answer and for homes of earlier releases, which skip the notices.
 - **Its waits grow with the time that the answers take.** They were fixed at first, and a run of 200,000 homes on one machine suggested that
@@ -76,10 +76,80 @@ The two were not timed apart. Every interval was fresh, and `check` was clean.
 
 So work has moved behind the last act, and none has been saved. The notices cost a concentrator three more seals a home.
 
+## The tail at 400,000 homes
+
+There the last home acted 1.0 s after the commit at the median, and up to 2.0 s. The median cell was done after 0.55 s, which is near the
+far homes' limit, since signing and the append take 0.16 s. So the time was a few machines', and on those every home was late.
+
+I put timers in one such machine's processes: 5,000 homes, two concentrators and a pair of brokers, on quiet cores. With one broker the concentrators' times were the same.
+
+| ms after the commit | a concentrator | |
+|---|---|---|
+| 25 | gets the record | |
+| 43 | has made 2,500 `Commit`s | |
+| 80 | sends the first | It has spent 33 ms in the testbed's wires |
+| 190 | has sent the last, with 130 ms of CPU | The near homes have acted by 210 |
+| 150 to 230 | answers about 25 asks | Those homes have acted by 270 |
+| 360 | | The far homes act |
+
+So lost records cost only 60 ms, and were not the tail. The tail came when the broker fell behind. Until the last act it spends 0.16 ms a home.
+The records explain under half of that, and I put the rest down to the homes that start again.
+
+Each change was timed by itself, by switching it from one interval to the next, or from one broker to the other, within one run on a busy machine.
+Every run was fresh throughout, and `check` was clean. The figures are seconds from the commit, and medians unless they are ranges.
+
+    python -m benchmarks.field --swarm --homes 10000 --brokers 2 --intervals 17 --period-s 12 --idle-s 0 --seed 5 --spare-servers
+
+The *starved* runs had seed 6, 15 intervals and no period, and were held to three cores.
+
+| change | what was timed | intervals each | without | with | verdict |
+|---|---|---|---|---|---|
+| Records go out 128 at a time | the last far home | 8 | 0.40 | **0.38** | kept |
+| the same on six cores, with no period | the last home | 8 | 0.42 to 0.98 | 0.46 to 0.91 | no gain without spare cores |
+| Answers are held for 1.25 s, against 0.63 | the last home, starved | 7 | 2.14 (1.62 to 2.80) | **1.41** (1.31 to 1.69) | |
+| for 2.5 s, against 1.25 | the same, in another run | 7 | 1.49 (0.99 to 1.78) | **1.29** (1.13 to 1.59) | 1.9 s was chosen |
+| A broker has four threads and `GOGC=400`, against two and 100 | the last near home | 16 | 0.38 (0.29 to 0.73) | **0.30** (0.23 to 0.38) | the threads were kept |
+
+**The answers were the largest part of a long tail.** Once a delivery outlasts the hold, the first homes' answers cost the broker as much as the
+records that are still queued. Below that the hold changes nothing. The hold of 1.9 s was not timed itself. By arithmetic, with 2.5 s a concentrator would
+seldom be idle for long enough to collect its garbage in a period of 15 s. The hold delays the ratio and the receipts by as much, and no act.
+Generators' hosts answer at once, since their silence raises an alarm after 2 s. A cell now prepares only once nearly all have answered, since the others would need new seeds.
+
+**I suspected the broker's garbage collector.** It runs once an interval for 0.2 s, and fell in the delivery in about 3 intervals of 17.
+But with four threads, [`GOGC=400` by itself showed no gain](cost-of-a-home.md) in 11 intervals, and doubled the memory.
+
+Two designs were not built. Sending the unsigned record while the auditor signs would leave a release of under 512 bytes, and so one write for
+two. I estimate that at a sixth of the broker's work in a delivery, for a second way of accepting a record. Sending the notices after all
+the records would only add a write for each home, since the last homes are those that wait for a notice.
+
+## Overdue intervals and outages
+
+With 40% of the homes frozen and the market behind, records listed 32 to 78 homes that had acted as idle, and only 89.5% had their own price.
+
+| cause | remedy |
+|---|---|
+| A cell gave its total while a participant's answer was still lost | A bid without that answer shows the loss. The cell asks at once, and its total waits for `silence_s` at most. An ordinary interval has no such host |
+| The frozen homes counted as a crowd, so each answer to a repeat put off the next repeat and the ratio, by up to 6 s | Hosts that were absent from the pass make no crowd |
+| The next pass spread the ratio at once, along chains of the hosts that had answered, which were none | It is spread once nearly all have answered |
+
+The simulator shows the first and the third. I inferred the second from the code, and from the count: 2% of 2,400 lost answers is what one round of repeats leaves.
+Asking every host at the pass's start would have doubled the answers, since in an overdue interval none has come by then.
+
+    python -m benchmarks.field --swarm --homes 7500 --intervals 7 --period-s 4 --idle-s 0 --seed 5 --kill carrier --down-for 4 --min-share 0.45
+
+| one run each | homes wrongly listed as idle | with their own price, in the worst interval |
+|---|---|---|
+| before | 1 | 84.0% |
+| with the first remedy | 0 | 94.6% |
+| with all three | 0 | 98.7% |
+
+The last run also had other changes of that hour, and single runs vary much. **The target of 99% is still missed.** A home behind a broken chain asks after 4.5 s,
+and I believe that the next record sometimes comes first. The first run also failed for 897 homes that `not_acted` lacked. The swarm saves its acts only once all of a process's homes
+have had the record, so I take those for acts that a frozen process lost.
+
 ## What is left
 
 - **The aim of 0.7 s is not met.** The last homes are ordinary ones, and the median is no sooner, so the queue of first copies now sets the time.
-  A broker has two threads for 5,000 homes or more. I did not try more threads.
 - **The aim of 0.12 ms of CPU a home is not met,** and can't be with these brokers. The record, the answer and the ratio are three messages
   of 40, 22 and about 60 µs there, and the concentrator adds roughly 45, 40 and 20, by single runs on a busy machine.
 - **Restarts are in the way.** The standard faults start every crashed home again just as the record comes. A restart takes tens of packets,
