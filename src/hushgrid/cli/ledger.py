@@ -127,10 +127,9 @@ def _init(arguments: argparse.Namespace) -> None:
     made = make_members(arguments.folder, arguments.members)
     for (host, _), file in zip(map(parse_address, arguments.members), made.member_files, strict=True):
         print(f"Copy {file.parent} to {host}, and run there: hushgrid ledger member {file.name}")
-    print(f"Coordinators need only {made.ledger.ca_file}. Give it to `hushgrid init` as --etcd-ca.")
-    print(
-        f"{made.client_file} and its key can't be revoked. It is for backups, or for an auditor's replicas."
-    )
+    print(f"The servers that use it need only {made.ledger.ca_file}.")
+    print("Give that to `hushgrid init` as --etcd-ca, or as --auditor-etcd-ca if this etcd is the auditor's.")
+    print(f"{made.client_file} and its key can't be revoked, so use them only for backups.")
 
 
 def _member(arguments: argparse.Namespace) -> None:
