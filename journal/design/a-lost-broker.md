@@ -38,7 +38,7 @@ its next beacon and a dial, and a home that is back is asked at once.
 [The manual](../../docs/performance.md#failures-of-servers) has them. In the command above the broker froze 0.9 s after the gate. The last crashed home was
 given up at 13.6 s, a second pass ended at 16.0 s, and the last home had acted at 18.3 s.
 
-At 50,000 homes and three sites, three runs took 18.6, 20.2 and 20.8 s, so **the target of 20 s is narrowly missed.** The slowest cell gave up its last crashed home
+At 50,000 homes and three sites, three runs at first took 18.6, 20.2 and 20.8 s, against a target of 20 s. The slowest cell gave up its last crashed home
 14.3 to 15.0 s after the fault, and not 12.5. Seven eighths of its bids had come 6.9 s after a kill, and 10.9 and 11.9 s after a freeze. From there to the last act took 2.5 to 4.4 s.
 
 **The other broker's logins are what is late.** We traced 10,000 homes on two brokers, and froze one. Its 5,000 homes had all left it within 7 s. The survivor, with its two threads,
@@ -49,7 +49,7 @@ took their logins until 13.5 s, and once stalled all its connections for 3 s. Th
 | 2 | 13.5 s | 15.0 s | 19.1 s | 1.4 ms |
 | 6 | 9.2 s | by 12.7 s | 16.4 s | 1.7 ms |
 
-So a broker now has four threads.
+So a broker now has four threads. At 9dda3a46, three frozen brokers among 50,000 homes then cost 16.8 to 18.0 s. That commit has other changes too.
 
 ## Options that lost
 

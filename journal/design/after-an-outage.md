@@ -39,6 +39,9 @@ On real processes, a later interval of the outage now had passes of 1.6 and 1.0 
 
     python -m benchmarks.field --swarm --homes 7500 --idle-s 0 --intervals 6 --period-s 25 --min-share 0.45 --kill carrier --down-for 3 --seed 7
 
+With all four cures, at 9dda3a46, three runs of 50,000 homes took 19.1, 19.4 and 23.5 s when the outage struck, and 7.3, 7.4 and 10.2 s in the next interval. That is still a second or two
+more than usual, and we did not trace why. [The manual](../../docs/performance.md) has the command.
+
 **A wrong guess** was that one cell waited twice. It can't: once a set is opened, the homes that it lacks are out for that interval.
 
 **What failed.** We first began each interval's preparation by stepping over every host that had been given up, and not waiting for them. The homes that had only crashed in the last pass
