@@ -103,6 +103,22 @@ def test_a_home_that_says_hello_from_another_broker_is_asked_anew_before_it_is_c
     assert street.struck
 
 
+def test_a_generator_that_is_back_just_within_its_patience_is_begun_at_once_however_often_that_is_lost():
+    street, lost = Street(homes=HOMES), []
+    network, back_at = street.cluster.network, 3.0 + 4.5
+
+    def unless_lost(receiver, message):
+        if receiver != GENERATOR or network.now < 3.0:
+            return message
+        if network.now > back_at and isinstance(message, m.Begin) and len(lost) < 3:
+            return lost.append(message)
+        return message if network.now > back_at else None
+
+    street.alter_by_receiver(LEADER, object, unless_lost)
+    assert_as_without_the_fault(street)
+    assert len(lost) == 3
+
+
 @pytest.mark.parametrize("step", STEPS[:4])
 def test_a_generator_whose_own_way_fails_is_waited_for_until_it_can_be_back(step):
     assert_as_without_the_fault(struck_at(step, lambda cluster: cut_off(cluster, GENERATOR, 8.5)))

@@ -396,9 +396,12 @@ class CellPass:
         match reason:
             case "not_begun" | "not_caught_up":
                 self._not_begun.add(host)
+                self._debtors.hear(host)
                 if reason == "not_caught_up":
                     self.behind.add(host)
-                return self._debtors.hear(host)
+                elif host not in self.behind:  # its time for work runs, and it can't start without a `Begin`
+                    self._debtors.ask_at_once(host)
+                return None
             case "not_prepared" | "left_the_pass":
                 return self._note_gone(host, "disconnected")
             case "lacks_cover" if self.setting.homes.item(host) > 1:
