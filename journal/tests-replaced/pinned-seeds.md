@@ -33,3 +33,12 @@ Paths are under `tests/protocol/`. The tests of `timing/test_returning_hosts.py`
 | The other 35 | No record says which fault each had. Most were in passes that have since been replaced | None |
 
 [A second reader](review-of-134c14e6-to-8b08a12e.md) has since put back the seeds that have no script.
+
+## Seed 62000163
+
+**It is now an expected failure, which is weaker.** At 9dda3a46 three homes of a cell of four crash in its interval 3, so the last has no cover, and the interval
+is stale. That is the known issue that `test_one_home_that_nobody_can_cover_costs_the_others_no_interval` scripts. The judge excuses such an interval
+if the last home is healthy. Here it is the story's misbehaving host, which ignores echoes but does all else.
+
+Letting one uncovered home sit out would break promise 5 in every fleet of under 200 homes. Counting a misbehaving host as up would ease the judge.
+Neither was done. The seed passed at 110b4a36 by chance: that host was called silent first, so nobody waited for its cover.
