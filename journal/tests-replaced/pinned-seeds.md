@@ -42,3 +42,6 @@ if the last home is healthy. Here it is the story's misbehaving host, which igno
 
 Letting one uncovered home sit out would break promise 5 in every fleet of under 200 homes. Counting a misbehaving host as up would ease the judge.
 Neither was done. The seed passed at 110b4a36 by chance: that host was called silent first, so nobody waited for its cover.
+
+A model that did not write the mark has read it. The stale interval is what [the limits](../../docs/limits.md) describe for a fleet of under 200 homes, and no answer is wrong.
+The mark is still weaker than the test was, since this seed now guards nothing else.
