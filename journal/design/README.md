@@ -16,6 +16,7 @@ today's core. For speed, start with [where the time goes at 400,000 homes](where
 | [The finer rules of timing, cells and clocks](rules-in-detail.md) | The protocol's finer rules, which the manual leaves out | in part, by [counted-rounds.md](counted-rounds.md) |
 | [The timing cases under one rule, and those that stay](timing-cases.md) | Which slow homes the one timing rule keeps in, and which it can't | by [counted-rounds.md](counted-rounds.md) |
 | [Waits that add up](waits-that-add-up.md) | Simulator seeds in which healthy homes were left out, and why | |
+| [New simulator seeds on the fast pass](new-seeds-on-the-fast-pass.md) | The count of 2,000 seeds, four fixes, and why the rest fail | |
 | [The prepared pass on real processes](prepared-pass-on-processes.md) | A kill at every step of the pass | |
 | [The prepared pass on an overloaded machine](prepared-pass-in-the-field.md) | Why overload cost homes their place, and the cure | |
 | [A review of the prepared pass](prepared-pass-review.md) | Lies tried against it on real processes | |
