@@ -86,3 +86,4 @@ One machine can't hold the fleet, and the slowest of 160 cells can't be seen amo
 1. Nine small machines can say whether the bundle starts, and how long it takes to copy and to fetch.
 2. Did the new rule for waiting shrink the tail, and what do the last cells and homes wait for now? That needs the whole fleet, for 20 intervals.
 3. Does the final code keep 60 intervals within 5 s, and what do 256 cores, a lost site and a lost carrier cost when the market has caught up between them?
+4. That run was slower than the one of 7984fdaa. Is that the code or the machines? Only both commits on the same machines can say, so each plays 12 more intervals before they are given back.
