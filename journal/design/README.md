@@ -214,6 +214,7 @@ today's core. For speed, start with [where the time goes at 400,000 homes](where
 | [An inventory of machines](inventory.md) | One file for every server's place, folder and unit | |
 | [What grows](growth.md) | Memory, files and time over 2,000 intervals | |
 | [The first runs of 400,000 homes](first-runs-of-400000.md) | From 11.7 s to 6.7 s, and how the limit was counted | |
+| [The first 60 intervals of 400,000 homes](sixty-intervals.md) | 4.9 s at the median on quieter machines, and homes on machines of their own | |
 | [Where the time goes at 400,000 homes](where-the-time-goes.md) | The main job at full size, beside the hardware's limit | |
 | [Three sites on real machines](three-real-sites.md) | The prepared pass on real machines at three sites | |
 | [A stock machine](stock-machine.md) | Debian's own Python and etcd | |

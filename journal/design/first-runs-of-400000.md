@@ -1,6 +1,6 @@
 # The first runs of 400,000 homes
 
-[Where the time goes now](where-the-time-goes.md) has the later runs. These are seconds from the gate until the last home had acted. Each row is one run, with every interval fresh and `check` clean.
+[The first 60 intervals](sixty-intervals.md) and [where the time goes now](where-the-time-goes.md) have the later runs. These are seconds from the gate until the last home had acted. Each row is one run, with every interval fresh and `check` clean.
 
 | run | machines, cores | sites | intervals | the limit | best | median | slowest |
 |---|---|---|---|---|---|---|---|

@@ -1,89 +1,99 @@
 # Where the time goes at 400,000 homes
 
-**The goal of 5 s for the slowest interval is missed.** The median meets it. These are seconds from the gate until the last home had acted, at three sites 30 ms apart.
+**The goal of 5 s for the slowest interval is missed.** These are seconds from the gate until the last home had acted, at three sites 30 ms apart.
+[The limit](first-runs-of-400000.md#the-limit) is 1.6 s. Every run had 119 machines with 772 cores, the standard faults and a period of 15 s. The load generator played 99% of the homes, on their brokers' machines.
 
-| run | machines, cores | intervals | the limit | best | median | slowest |
+| commit | machines | seed | intervals | best | median | slowest |
 |---|---|---|---|---|---|---|
-| [the last of the first runs](first-runs-of-400000.md#three-sites), 896eedf7 | 113, 784 | 30 | 1.6 | 5.9 | 6.7 | 9.3 |
-| **the newest,** 7984fdaa | 119, 772 | 60 | 1.6 | 4.2 | **4.9** | **8.8** |
-| the same, with the servers held to 256 cores | | 3 | | 6.1 | 6.2 | 7.0 |
-| [homes on their own machines](#homes-on-their-own-machines), 3e2bd431 | 199, 932 | 6 | | 8.2 | 10.4 | 14.2 |
+| [7984fdaa](sixty-intervals.md) | a first set | 87 | 60 | 4.2 | 4.9 | 8.8 |
+| [47e9992e](../../benchmarks/results/400k-twenty.md), which waits [while late answers keep coming](counted-rounds.md) | a second set | 91 | 20 | 5.0 | 6.1 | 12.1 |
+| [**9dda3a46, the newest**](../../benchmarks/results/400k-newest.md) | a third set | 4127 | 60 | 4.95 | **6.2** | **9.2** |
+| the same run, with the servers held to 256 cores | | | 3 | 6.2 | 7.0 | 7.4 |
+| [7984fdaa again](../../benchmarks/results/400k-again-7984fdaa.md) | the third set, next | 4128 | 12 | 5.8 | 7.6 | 10.7 |
+| [9dda3a46 again](../../benchmarks/results/400k-again-9dda3a46.md) | the third set, last | 4128 | 12 | 5.7 | 6.2 | 7.5 |
 
-Of the 60, 36 took 5 s or less, and the second slowest was the first, with 7.1 s. [The limit](first-runs-of-400000.md#the-limit) is two and a half round trips of a far home, and four between sites.
+**The newest run is slower than the first because of its machines.** On the same machines the older commit was the slower. Its pass took 4.3 s against 3.0 at the median, and its delivery 2.1 s against 1.3.
+That is one short run of each, so it shows the size of no gain. The cells' machines lost 8% of their time in the older commit's run and 10% in the newer's, but the older met the worse single machine.
+Results were also being fetched during its first two intervals.
 
-**Not all of the gain is the product's.** The first runs injected the homes' 30 ms between servers too, on top of the sites' real delay. The later ones don't, which we count as 0.55 s.
-The machines were also borrowed anew, and each cell now has two of the swarm's processes.
+`check` was clean in all but the second run of 7984fdaa, in whose last interval 19 participating devices had no row. We did not trace that.
 
-**The question** was whether 60 intervals stay within 5 s, and what 256 cores, a lost carrier and a lost site cost. One machine can't hold the fleet.
-The newest run had the standard faults, seed 87 and a period of 15 s. Each cell's homes were on its broker's machine, so their packets crossed no network.
+## The questions
+
+One machine can't hold the fleet, and the slowest of 160 cells can't be seen among 20. Each question was written down before its run. Together they took 636 core-hours.
+
+1. Does the bundle start, and how long does it take to copy and to fetch? Nine small machines said so.
+2. Did the new rule for waiting shrink the tail, and what do the last cells and homes wait for now?
+3. Does the final code keep 60 intervals within 5 s? What do 256 cores, a lost site and a lost carrier cost, once the market has caught up between them?
+4. That run was slower than the one of 7984fdaa. Is that the code or the machines? Only both commits on the same machines can say.
+
+The scripts of the first set's run were lost, so its inventory was rebuilt from its tables. The sites had 27, 26 and 27 machines for cells, in that order. With 27, 27 and 26, one machine gets four cells.
+No machine was chosen or replaced.
 
 ## The median interval
 
-Over the 60, the typical home acted after 4.2 s and the slowest 1% after 4.5 s, at the median. The CPU that a clearing took would fill all cores for 0.9 s.
-The shares are of the cells' machines, from one phase's 90% to the next's. *Sending* is the kernel's time and the tunnels'. [The full tables](../../benchmarks/results/400k-sixty.md) have the rest.
+Over the 60, the typical home acted after 5.1 s and the slowest 1% after 5.6 s, at the median. The CPU that a clearing took would fill all cores for 1.1 s.
+This is interval 37, which began 0.4 s late, since the leader was slow to start and to read the controls. The shares are of the cells' machines, from one phase's 90% to the next's.
+*Sending* is the kernel's time and the tunnels'. *Stolen* is what the hypervisor gave to other tenants.
 
-| phase | cells: half, 90%, last | machines: half, 90%, last | computing | sending | disk | stolen | waiting | for what |
-|---|---|---|---|---|---|---|---|---|
-| the look's cells are asked | 0.09, 0.10, 0.10 | 0.09, 0.10, 0.10 | 4% | 4% | 0% | 3% | 90% | the auditor |
-| all their bids | 0.66, 0.77, 0.96 | 0.65, 0.77, 0.96 | 3% | 3% | 0% | 1% | 93% | the other cells have no work |
-| their rows and keys | 0.97, 1.09, 1.17 | 0.97, 1.09, 1.17 | 2% | 3% | 0% | 1% | 94% | the neighbours of those left out |
-| the pass: seven eighths of the bids | 1.57, 1.71, 1.91 | 1.59, 1.75, 1.91 | 35% | 16% | 0% | 6% | 43% | each concentrator has one thread |
-| all bids | 2.27, 2.48, 2.94 | 2.37, 2.53, 2.94 | 11% | 7% | 0% | 4% | 78% | crashed, stalling and far homes |
-| all rows and keys | 2.43, 2.91, 3.45 | 2.58, 3.00, 3.45 | 4% | 4% | 0% | 2% | 90% | their neighbours, and further crashes |
-| the record is committed | 3.77 | 3.77 | 2% | 3% | 0% | 2% | 94% | the last cell for 0.6 s, then the auditor |
-| all homes have acted | 4.32, 4.46, 4.85 | 4.35, 4.49, 4.85 | 25% | 11% | 0% | 5% | 59% | signing and the append, then far homes |
+| phase | cells: half, 90%, last | computing | sending | stolen | waiting | for what |
+|---|---|---|---|---|---|---|
+| the look's cells are asked | 0.53, 0.53, 0.53 | 2% | 3% | 3% | 92% | the leader. It usually takes 0.1 s |
+| all their bids | 1.09, 1.24, 1.33 | 3% | 3% | 4% | 90% | the other cells have no work |
+| their rows and keys | 1.20, 1.50, 1.68 | 3% | 6% | 7% | 84% | the neighbours of those left out |
+| the pass: seven eighths of the bids | 2.03, 2.22, 2.87 | 39% | 15% | 10% | 35% | each concentrator has one thread |
+| all bids | 2.71, 2.98, 4.09 | 11% | 6% | 10% | 72% | crashed, stalling and far homes |
+| all rows and keys | 2.85, 3.29, 4.36 | 4% | 5% | 8% | 84% | their neighbours, and further crashes |
+| the record is committed | 4.73 | 2% | 4% | 5% | 89% | the last cell for 1.1 s, then the auditor |
+| all homes have acted | 5.32, 5.50, 6.14 | 29% | 12% | 9% | 49% | signing and the append, then starved machines |
 
-**Why the last were last.** Of that pass's last 16 cells, 14 waited longest for a home that had crashed or stalled. In 26 of the 60 intervals the last cell was on a machine
-with over 20% stolen, and in 26 so was the last home. The slowest interval was a fault's: 90% of its cells were done after 2.8 s, and the last after 6.8 s, on a quiet machine.
-Its longest wait was for a crashed home's bid. In that pass every cell had its bids after 3.4 s, so the rest went on rows and keys.
-Three crashed homes were waited for in turn, each for 1.5 s. That is the most that [near misses](counted-rounds.md#packets-that-are-really-lost) allow, so we infer that they made this interval the slowest.
+| the leader's step, over the 60 | median | range |
+|---|---|---|
+| the look | 1.1 s | 0.9 to 1.4 |
+| the pass | 3.1 s | 2.2 to 5.4 |
+| the calls to the auditor and the ledger | 0.46 s | |
+| the delivery | 1.4 s | 0.9 to 2.7 |
 
-**What stands in the way.** The machines mostly wait. These are the leader's steps over the 60 intervals.
+## Why the last were last
 
-| | median | range | what could be done |
-|---|---|---|---|
-| the look | 0.9 s | 0.8 to 1.5 | [It was kept](the-look.md), since a missed price costs a whole pass |
-| the pass | 2.5 s | 2.1 to 5.7 | A cell's waits for dead homes follow each other, and the worst of 160 cells decides |
-| the calls to the auditor and the ledger | 0.45 s | | Little. They were 1.4 s |
-| the delivery | 1.0 s | 0.9 to 2.0 | A far home is 0.3 s away. The rest is CPU, and slow machines |
+**A starved machine.** In each interval, 5 to 17 of the 80 machines lost over 20% of their time. The last cell was on one that lost over 30% in 59 of the 60 intervals.
+The last home was on one that lost over 20% in all 60.
 
-| role | processes | cores: given, held | CPU ms a home: before the gate, after | most memory of one, with the faults | a machine's traffic in a clearing |
-|---|---|---|---|---|---|
-| brokers | 82 | 640 with the homes, 160 | 0.40, 0.46 | 1,718 MB | |
-| concentrators | 162 | the same cores | 0.41, 0.42 | 375 MB | 64 MB out, for two cells |
-| workers, of all three replicas | 108 | 108, 72 | 0.02, 0.22 | 148 MB | 80 MB in, for three |
-| coordinators, replicas and both etcds | 12 | 24, 24 | 0.05, 0.02 | 245 MB | 8 MB out |
+| a cell's pass, on a machine with | cells | median | 99th percentile | slowest |
+|---|---|---|---|---|
+| under 5% stolen | 4,080 | 1.2 s | 2.0 s | 2.6 s |
+| 5 to 20% | 3,272 | 1.3 s | 2.1 s | 2.7 s |
+| over 20% | 2,248 | 1.6 s | 3.9 s | 5.3 s |
 
-With the homes apart, a broker's machine also showed their traffic: in all, 79 MB in and 149 MB out for two cells.
+A starved cell pays twice. Its bids come late, and it then gives a crashed home longer, since it can't tell that home from one in its own queue. That was the last cell's longest wait in 39 intervals.
+[Two faster clocks for such cells](counted-rounds.md) gained nothing.
+
+If only the machines with under 10% stolen are counted, the median interval would have taken 4.3 s, and the slowest 5.2 s. **That is an estimate, and a hopeful one,** since it takes the last of about 95 cells and not of 160.
+So quiet machines alone would probably not meet the goal. What is left is the look, and a cell's waits for the dead.
+
+One machine had the last cell in 36 intervals, and the leader moved none of its cells. We did not trace why. A move would have left its broker and its homes there.
+
+## What else was tried
+
+| | outcome |
+|---|---|
+| Choosing machines by a probe before the run | Not done. A probe of 4 s had a correlation of 0.47 with the second set's stolen time. Replayed on that run, the best 60 machines gave a median of 5.7 s, against 5.8 s for any 60, and the same slowest interval |
+| A probe that only keeps the cores busy | Useless. It found nothing on a machine that then lost half of its time |
+| Finding why the auditor's calls took 0.3 s more on the second set | [A replica stayed away from its own etcd member](trips-to-the-auditor.md#a-member-that-has-restarted). That was mended, and the calls were as quick as before on the third set |
 
 ## Faults
 
-They followed the 60 intervals. Every interval was fresh, but `check` failed in three of the outage, whose `not_acted` listed homes that had acted. The period is a twentieth of a real one, so the market fell behind, and the later faults met it before it had caught up.
+They followed the 60 intervals. Every interval was fresh, and `check` was clean on all 96. With 7984fdaa it had failed in the outage, on `not_acted`. **Each fault misses the goal of 30 s.**
 
-| | the commit | the last home | why |
-|---|---|---|---|
-| 40% of every cell freezes, 2 s after a gate | 35 s | **37 s** | Two passes of 16 s. The first missed the price, since its look had all the homes |
-| each of the next three intervals, from the commit before it | 12 to 14 s | | A look of 3.8 s, and a pass of 6 to 8 s |
-| those homes all start again, counted from then | 34 s | **36 s** | One pass took 28 s. 97.8% of the fleet took part, and 99.9% in the next interval |
-| every server at the leader's site freezes, counted from then | 26.5 s | 29.8 s | A new leader after 5 s, its look's end after 19 s, and a pass of 6 s. From that interval's gate it was 47 s |
+| | the commit | the last home | with 7984fdaa, on the first set | where the time went |
+|---|---|---|---|---|
+| Every server at the leader's site freezes, 2 s after a gate | 34 s | **37 s** | 30 s from the fault, against 35 s here | A new leader came after 5 s, and its pass took 26 s |
+| 40% of every cell freezes, 2 s after a gate | 42 s | **46 s** | 37 s | The market was 3 s behind. The look had too few homes after 8 s, so a pass of 18 s missed the price, and a second took 7 s |
+| Those homes all start again, counted from then | 82 s | **84 s** | 36 s | They came 5 s before the next clearing began. Its look took 18 s, and its pass 54 s. 93.6% of the fleet took part, and 99.9% in the next interval |
 
-A frozen server's machine still acknowledges packets, so this is not a cut. The site's homes stayed up. The faults came one after the other, and not together.
+**The return took over twice as long as before, and we don't know why.** It may be the machines, the moment, or the changes for [outages](overload.md). At 50,000 homes those return in 8 to 10 s, but there they had 12 s or more before the gate.
 
-## Homes on their own machines
+**A wrong guess.** We left eleven intervals between the site's loss and the outage, expecting overdue intervals of 6 s. But an overdue interval can't be prepared beforehand, and took 12 to 14 s.
+So the market gained only 2 s in each period, and the outage struck while a record was being delivered. Only 60% of the homes had a price of their own in that interval.
 
-With [a longer queue](real-machines.md#homes-on-machines-of-their-own), the homes had 80 machines of four cores, and the brokers and concentrators 80 of six. The code was an hour older, and the period 25 s.
-The six intervals took 14.2, 12.0, 11.1, 9.7, 9.0 and 8.2 s. Held to 256 cores, two took 8.9 and 17.5 s. [The full tables](../../benchmarks/results/400k-apart.md) have the rest.
-
-While the bids came, the tunnels took 15% of the cores and the hypervisor 12 to 16%, beside 27% for the nodes. In the best interval, half of the cells had their sums after 3.2 s, 90% after 3.9 s,
-and the last after 5.8 s. The last cell was mostly on a machine that lost about 40% of its time. We can't say how much of the difference from the newest run is the tunnels', the hosts' or the code's.
-
-The carrier's outage took 39 s. In its second interval one cell was lost, on a machine with 62% stolen. So 0.63% of the healthy homes were left out, and **`check` failed.** The lost site's commit came after 45 s.
-
-## The next questions
-
-One machine can't hold the fleet, and the slowest of 160 cells can't be seen among 20.
-
-1. Nine small machines can say whether the bundle starts, and how long it takes to copy and to fetch.
-2. Did the new rule for waiting shrink the tail, and what do the last cells and homes wait for now? That needs the whole fleet, for 20 intervals.
-3. Does the final code keep 60 intervals within 5 s, and what do 256 cores, a lost site and a lost carrier cost when the market has caught up between them?
-4. That run was slower than the one of 7984fdaa. Is that the code or the machines? Only both commits on the same machines can say, so each plays 12 more intervals before they are given back.
+A frozen server's machine still acknowledges packets, so this is not a cut. The site's homes stayed up.
