@@ -8,12 +8,12 @@ A seed took 5 to 8 s of CPU on a busy machine.
 | commit | first seeds: as drawn, `--cells`, `--grid` | played | failed, of each |
 |---|---|---|---|
 | 8b08a12e | 41100000, 41110000, 41120000 | 800, 600, 400 | 3, 8, 3 |
-| f67f68c1 | 42100000, 42110000, 42120000 | 300, 180, 120 were counted, of 1,200 begun | 2, 5, 1 |
+| f67f68c1 | 42100000, 42110000, 42120000 | 300, 180, 120. The other 600 ran on a tree that had changed, and were not read | 2, 5, 1 |
 | 39aaecc3 | 43100000, 43110000, 43120000 | 320, 200, 160 | 1, 1, 0 |
 | **9dda3a46** | 44100000, 44110000, 44120000 | **1,000, 600, 400** | **5, 4, 2** |
 | b14f1c2a | 45100000, 45110000, 45120000 | 600, 360, 240 | 4, 4, 1 |
 
-Only the last has the last fix below. The rate was 0.8% before the fixes and 0.6 to 0.8% after, so these runs can't show their gain.
+Only the last has the last fix below. The rate was 0.7% before the fixes, and 0.3 to 1.3% in the later runs, so these runs can't show their gain.
 
 ## Fixed
 
