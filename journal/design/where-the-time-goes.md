@@ -91,7 +91,10 @@ They followed the 60 intervals. Every interval was fresh, and `check` was clean 
 | 40% of every cell freezes, 2 s after a gate | 42 s | **46 s** | 37 s | The market was 3 s behind. The look had too few homes after 8 s, so a pass of 18 s missed the price, and a second took 7 s |
 | Those homes all start again, counted from then | 82 s | **84 s** | 36 s | They came 5 s before the next clearing began. Its look took 18 s, and its pass 54 s. 93.6% of the fleet took part, and 99.9% in the next interval |
 
-**The return took over twice as long as before, and we don't know why.** It may be the machines, the moment, or the changes for [outages](overload.md). At 50,000 homes those return in 8 to 10 s, but there they had 12 s or more before the gate.
+**The return took over twice as long as before.** Half of the cells had their sums 10 s into the pass, and 90% after 23 s. The last three spent 31 to 44 s before they sent `Begin`,
+and only one of them was on a starved machine. For the last 30 s the cells' machines were over 80% idle. So a few cells waited in their preparation, and that is where to look next.
+We did not find what they waited for, or whether the changes for [outages](overload.md) caused it. At 50,000 homes the return takes 8 to 10 s, but there the homes had 12 s or more before the gate.
+After the site's loss, too, the last three cells spent 11 to 15 s before `Begin`.
 
 **A wrong guess.** We left eleven intervals between the site's loss and the outage, expecting overdue intervals of 6 s. But an overdue interval can't be prepared beforehand, and took 12 to 14 s.
 So the market gained only 2 s in each period, and the outage struck while a record was being delivered. Only 60% of the homes had a price of their own in that interval.
