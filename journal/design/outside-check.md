@@ -2,6 +2,71 @@
 
 [The outside check](../../tools/outside-check/README.md) holds a real deployment against [the promises](../../docs/promise-list.md).
 
+## 2027-01-10, large fleets and the default rules, seeds 41077, 52361 and 63709
+
+By a model that had written none of the product before this check. It wrote the new lanes, and then the one fix below. One or two lanes ran at a time, on 12 cores that other
+work shared, with a load of 25 to 75 on 32. **So the times show only the order of size, and this is no run of the default lanes.**
+No lane lost or forked a record, or showed a wrong price, balance or setpoint.
+
+| commit, seed | result | lanes |
+|---|---|---|
+| 8b08a12e, 41077 | kept | `upgrade`, `upgrade_cells`, `schedule`, and `field_false_rows`, which was very slow |
+| | BROKEN D17, and `ERROR` | `low_share`. Both were the check's: it still asked for half of the fleet, and read a key that the console lacks |
+| 66ae60fa, 41077 | kept | `field_false_rows` |
+| 120e0aca, 41077 | kept | `upgrade_rolling_cells`, `blackout_of_a_site` |
+| 47e9992e, 41077 | kept | `upgrade_rolling`, `whole_grid`, `storm_default_rules` (240 s), `field_look`, `slow_concentrator` |
+| | **BROKEN D7 and D35** | `field_failover`, in its first interval only. 53 of 7,298 healthy homes were left out, and `hushgrid check` rightly said so |
+| 9d68d3e9, 52361 | kept | `field_delivery` |
+| 32613f79, 63709 | kept | `field_failover`, `field_delivery`, `field_look`, `low_share`, `storm_default_rules` (200 s), `upgrade_rolling_cells` |
+| | kept, but shows little | `slow_concentrator`: see below |
+| stopped before their ends, to free the machine | no verdict | `storm_grid` and `low_share` at 9d68d3e9, `storm_grid` and `field_false_rows` at 32613f79, and a second `blackout_of_a_site` at 47e9992e |
+
+The last commit is the one that was frozen. Two later changes of the product, ed8ccf9f and c93c931c, were in no lane.
+
+### What it found
+
+- **A false row in a large cell swamped the auditor.** The cell asks for a commitment to each home's seal, which takes over half a second for 2,500 homes. It asks again after 0.15 s, and
+  the auditor worked each repeat out anew. With three liars among 5,000 homes, an interval took over 30 s, and the market fell further behind with each.
+  Since 66ae60fa each is worked out once. The same seed then took 11 to 14 s, and 19 s when a concentrator died. At 32613f79 three intervals of another seed took 7 to 9 s.
+  That is still three times an interval with no liar, and such a member can do it in every interval until it is revoked.
+- **Each interval of an outage waited for the same absent hosts.** With 8 of 20 large hosts cut off, later intervals took 20 s at 8b08a12e. At 32613f79, which has 761883a4, one with no other fault took 3 s.
+- **The breach of D7 looks like starvation.** The load was near 70, and about 1,360 of the 7,500 homes first reached a broker after the first gate. The other 12 intervals left out one healthy home between them.
+  The rule was not eased. The later run, with another seed and commit, left out none.
+- **`slow_concentrator` is too easy to pass.** At 47e9992e the cell moved after the fourth slow interval, as documented. At 32613f79 it stayed for all eight, and moved only once the
+  concentrator was quick again. By the code, a cell moves only if half a period is left after the delivery, and the lane's 20 s leave too little after a clearing of 6 s.
+  The rule did not change between the two, and the default period has the time. That was not confirmed by a run. The lane needs a longer period, and should ask when the cell moved.
+
+### Promise by promise
+
+*Frozen* means that a lane at 32613f79 tested it.
+
+| promise | what was seen | frozen |
+|---|---|---|
+| B1, B2, D1, D2: balance, price and setpoints | Every fresh interval was solved again, in fleets of up to 200,000 homes. No price was over 0.5% off | yes |
+| B3 to B5, D3, D4, D6, D16: order and the commit | Kept through the storms, the blackouts and each leader's death. The lanes on the swarm check only the chain, the hashes and each act's record and time | yes |
+| B6, B7, D5, D19, D20: refusal and holding | Kept in the stale intervals of the storms and of `low_share` | yes |
+| B11, B12, D7: churn, loss and participation | With 2% churn and 1% loss, at most 3 healthy homes of 50,000 missed an interval. The one breach is above | yes |
+| D10, D11: recovery and failover | No lone server's death or freeze cost an interval, in a clearing or in the delivery | yes |
+| D12, D17, D18: nodes and the auditor's rules | Kept | yes |
+| D25: the upgrade from e8a9c231 | All at once and rolling, with one cell and with several. The ledger and the auditor's log stayed whole, and no interval was lost from the first step on | rolling, in cells |
+| D8, D38: liars in cells of 2,500 | Forged proofs and false rows were left out in each interval. False rows cost no healthy home its place. The lanes do not ask who is named | forged proofs |
+| D50: the look | All 14 intervals had one look at two of 20 cells, blurred, at 13 prices at most. Only those in which the leader died counted two passes | yes |
+| D51: the whole grid | Three intervals with drawn price levels took one pass each. Under six failovers the price was that of all the bids | no |
+| D52: the low share | With no count, 60% of the homes gave a stale interval. With it, 60% and 45% cleared, through a dead leader and a dead auditor, and 40% did not. Five intervals left 67 of 72 | yes |
+| D53: two etcd members | After each of three blackouts, two sites cleared by themselves and lost no record. The blow that came after an opening cost that interval | no |
+| D54: `not_acted` | It lacked nobody and wronged no healthy home, with servers struck up to 0.7 s after the record | yes |
+| D55: a slow concentrator | It cost no interval and no home. For the move, see above | in part |
+| D56: the ramp limit and the schedule | 30 intervals had the price of this check's own bid for the connection. Each aim and shortfall followed from the docs, through four leaders' deaths | no |
+
+### What was not checked
+
+- Privacy (B8 to B10, D28), forgery by servers (B15, D40, D42), thieves and access (D21 to D23), lost ledgers (D14, D15), clocks, devices (D29, D32, D33) and pay (D45, D46). Their lanes were last run on the days below.
+- The plan, engines and relief (D57 to D59) have only the project's tests.
+- `low_share` has large hosts, whose homes have no kinds. So the census at 0.45 was not tried, nor a look in an outage, nor a spent allowance.
+- In the lanes whose names begin with `field`, and in `slow_concentrator`, 99% of the homes are [the swarm's](../../docs/swarm.md), and share processes. In the others each node is a process, but most homes share hosts.
+- `storm_grid`, `rounded_residual` and `event` have not run to their ends since the solver learnt the ramp limit.
+- No lane plays the changelog's steps for prices, events, ramp limits or boxes.
+
 ## 2027-01-10, the upgrade from e8a9c231
 
 By the model that wrote the rolling lanes, with the product at 845c21de and seed 8105.
