@@ -86,7 +86,7 @@ A market of 2374d0c must first go to 0.3.1, so no lane starts from it. No second
 
 ## Since the lanes of large fleets
 
-No second reader has checked these rows.
+A model that did not write them has read the first row against its change. It is as strict as before wherever the low share does not apply. Nobody has read the second.
 
 | lane or rule | now | why |
 |---|---|---|
