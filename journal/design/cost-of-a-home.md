@@ -239,3 +239,19 @@ that lost 110 to 150 core-seconds to other tenants. Another 40 to 80 threads wer
 
 So most bids take 1.1 to 2.2 s there, against 0.4 s with cores to spare. A broker's threads made no clear difference: after the first interval,
 the clearings took 5.6 to 6.1 s with four, and 6.0 to 6.6 s with two, in one run each. Four cost the brokers 0.63 ms a home after the gate, and two 0.55.
+
+### What that costs
+
+    python -m benchmarks.field --swarm --homes 50000 --intervals 5 --period-s 15 --idle-s 0 --seed SEED
+
+These are three runs of each commit in turn, on 32 EPYC cores, with the seeds 3223, 23143 and 29889. Other tenants slowed the first run of 8b08a12e most.
+The later commit also has changes to the waiting rule, the look and the delivery, so its shorter intervals are not this entry's alone.
+
+| ms a home | 8b08a12e, with two threads | 9dda3a46, with four |
+|---|---|---|
+| brokers, from the gate to the last act | 0.58, 0.47, 0.45 | 0.51, 0.50, 0.52 |
+| concentrators, likewise | 0.49, 0.39, 0.38 | 0.38, 0.41, 0.40 |
+| both, before the gate | 0.63, 0.72, 0.73 | 0.76, 0.86, 0.82 |
+| the slowest interval, in seconds | 9.1, 8.5, 6.4 | 5.9, 6.2, 6.1 |
+
+In the two quiet pairs a home costs more CPU than it did, and the concentrators show no gain. **Both aims are still missed.**
