@@ -32,7 +32,7 @@ A floor loses because repair is not one round. A neighbour that owes a key may b
 to six rounds, and each pays the floor. Bare quiet time can't tell a pause from death.
 
 For trees, the same model gave a mean of 4.33 s with two levels, 3.90 with one, 3.85 with one and a timer at the root, and 3.81
-with no trees. The brief has neighbours carry the total, so trees stay. Acknowledging a child's branch gained nothing.
+with no trees. Neighbours are meant to carry the total, so trees stay. Acknowledging a child's branch gained nothing.
 
 ## What was built
 
