@@ -1,6 +1,6 @@
 name: hushgrid
 slug: hushgrid
-version: "0.4.0"
+version: "0.4.1"
 description: Lets this home's battery, car and heat pump bid in its cooperative's market
 arch: [aarch64, amd64]
 startup: application

@@ -2,7 +2,7 @@
 
 import sys
 
-RELEASE = "0.4.0"
+RELEASE = "0.4.1"
 
 
 def needs_extra(extra: str) -> str:
