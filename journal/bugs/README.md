@@ -437,6 +437,12 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N741](N741-log-tools-deny-what-they-lack.md) | `auditor-log` said "not left out" of intervals that it never read | fixed |
 | [N742](N742-stale-record-not-countersigned.md) | `auditor-log` said that a stale record was not countersigned | fixed |
 | [N744](N744-an-old-chain-called-forged.md) | the runbook's check of an old chain called it forged | fixed |
+| [PR6](PR6-a-padded-cell-stops-the-console.md) | one padded cell stopped the console | fixed |
+| [RP1](RP1-a-time-with-a-dot.md) | a time with a dot lost its minutes | fixed |
+| [RP2](RP2-energy-nominated-as-power.md) | a schedule in kWh was nominated as kW | fixed |
+| [RP3](RP3-a-schedules-export-is-dropped.md) | a schedule's column of export was dropped | fixed |
+| [SC10](SC10-a-files-ends-are-ignored.md) | a file's own ends were ignored | fixed |
+| [SC11](SC11-hours-dropped-when-clocks-change.md) | hours of a schedule were dropped when clocks change | fixed |
 | [R7](R7-large-fleet-is-refused.md) | a fleet within the documented limit was stale | fixed |
 | [U4](U4-local-hours.md) | Events went by UTC's hours and months (also Y8) | fixed |
 | [U6](U6-priority-ignored.md) | Priority was ignored | fixed |

@@ -161,10 +161,10 @@ def test_another_columns_unit_is_not_taken_for_the_prices(tmp_path, titles, cell
 
 @pytest.mark.parametrize("form", ["{:02}:00:00-{:02}:00:00", "{:02}-{:02}", "{:02}:00-{:02}:00"])
 @pytest.mark.parametrize("hours", [1, 4])
-def test_periods_of_any_spelling_and_length_are_read_by_their_starts(tmp_path, form, hours):
+def test_periods_of_any_spelling_and_length_hold_from_their_starts_to_their_ends(tmp_path, form, hours):
     rows = [f"1970-01-01 {form.format(n, n + hours)};{50 + n}" for n in range(0, 24, hours)]
     assert forecast(tmp_path, "starts_at (UTC);price (EUR/MWh)", rows) == {
-        n: 50 + n for n in range(0, 24, hours)
+        n: 50 + n - n % hours for n in range(24)
     }
     assert forecast(tmp_path, "starts_at (UTC);price (EUR/MWh)", [*rows[1:], "1970-01-02 00:00;50"]) == {}
 
@@ -247,3 +247,15 @@ def test_each_hour_gets_its_own_price_on_a_day_when_clocks_change(tmp_path, titl
 def test_the_end_of_the_hour_that_clocks_skip_costs_no_price(tmp_path):
     rows = [f"2027-03-14 0{hour}:00,{price}" for hour, price in enumerate((50, 51, 0, 52, 53), 1)]
     assert [*forecast(tmp_path, "ends_at (America/Chicago),price ($/MWh)", rows).values()] == [50, 51, 52, 53]
+
+
+def test_a_price_holds_until_the_end_that_its_row_gives(tmp_path):
+    rows = [f"{at(0)},{at(3)},50", f"{at(4)},{at(5)},54"]
+    assert forecast(tmp_path, "starts_at,ends_at,price (EUR/MWh)", rows) == {0: 50, 1: 50, 2: 50, 4: 54}
+
+
+def test_ends_under_another_title_are_refused_only_if_a_price_would_be_cut_short(tmp_path, caplog):
+    header = "starts_at,Delivery end,price (EUR/MWh)"
+    assert forecast(tmp_path, header, [f"{at(n)},{at(n + 1)},{50 + n}" for n in range(4)]) == PLAIN
+    assert not forecast(tmp_path, header, [f"{at(n)},{at(n + 4)},50" for n in (0, 4, 8)])
+    assert "'Delivery end' seems to end its period" in caplog.text

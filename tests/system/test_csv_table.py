@@ -10,7 +10,7 @@ import pytest
 from hushgrid.system.config import load_table
 from hushgrid.system.csv_table import read_csv
 from hushgrid.system.errors import BadInput
-from hushgrid.system.timestamps import timestamps
+from hushgrid.system.periods import timestamps
 
 CLEAN = "agent,import_kw,name\n0,4.5,a\n1,-1234.25,b\n2,,c\n"
 GERMAN = CLEAN.replace(",", ";").replace(".", ",")

@@ -2,16 +2,24 @@
 
 import re
 from collections.abc import Iterator
+from contextlib import suppress
 
 from hushgrid.system.csv_table import CsvTable
-from hushgrid.system.unit_names import names_hundredths, words_of
+from hushgrid.system.unit_names import factor_to_mwh, names_hundredths, words_of
 
 _PER_ENERGY = re.compile(r"\D*(/|\bper\b|\bpro\b)\s*([kmg]?wh|[mg]j|therm|mmbtu)\D*", re.IGNORECASE)
 _PER_ANYTHING = re.compile(r"\D*(/|\bper\b|\bpro\b).+", re.IGNORECASE)
 _OF_POWER = re.compile(r"(kilo|mega|[kmg])?(wp?|watts?|va)|a|amps?|hp|%", re.IGNORECASE)
-_KILOWATTS = re.compile(r"k(ilo)?(wp?|watts?)", re.IGNORECASE)
+_OF_ANY_POWER = re.compile(
+    r"[(\[]?((kilo|mega|giga|[kmg]) ?(w[hp]?|watt[\w -]{0,9}|va[rh]?)|wh|watt[\w -]{0,9}|maw|[mg]j)[)\]]?"
+    r"( ?(/|per ).{1,20})?",
+    re.IGNORECASE,
+)
+"""These are units of power or energy under whatever title."""
+_KILOWATTS = re.compile(r"[(\[]?(k(ilo)? ?(wp?|watts?)|kwt|kwh/h)[)\]]?", re.IGNORECASE)
 _CURRENCY = re.compile(r"currency|währung|valuta|waluta|devise|moneda|moeda", re.IGNORECASE)
-_UNIT = re.compile(r"unit|einheit|unidad|eenheid|enhe[td]|uom", re.IGNORECASE)
+_UNIT = re.compile(r"(?<!m)unit|einheit|unidad|eenheid|enhe[td]|uom|yksikk|jednost", re.IGNORECASE)
+_LONGEST = 100
 
 
 def units_of_price(table: CsvTable) -> list[str] | None:
@@ -35,15 +43,37 @@ def hundredths_named_apart(table: CsvTable) -> str | None:
     return next((cell.strip() for cells in columns for cell in cells if names_hundredths(cell)), None)
 
 
-def refuse_other_powers(table: CsvTable) -> None:
-    """Refuses a file of powers in kW, if a column that is not read gives them another unit."""
+def refuse_other_powers(table: CsvTable, *, has_flats: bool = True) -> None:
+    """Refuses a file of powers in kW, if a column that is not read gives them another unit.
+
+    In a file that `has_flats`, a column of units may have their names, so only known units count there.
+    """
     for title, cells in _unclaimed(table):
         kinds = set(filter(None, cells))
         is_of_units = _UNIT.search(title) or title.strip().casefold() in ("", "in")
-        if is_of_units and kinds != {"A"} and all(map(_OF_POWER.fullmatch, kinds)):  # unit A may be a flat
-            for row, cell in enumerate(cells):
-                if cell and not _KILOWATTS.fullmatch(cell):
-                    table.refuse(row, f"{title} is {cell}, but powers must be in kW")
+        are_powers = all(_OF_POWER.fullmatch(kind) or _OF_ANY_POWER.fullmatch(kind) for kind in kinds)
+        if is_of_units and not has_flats and len(words_of(title)) == 1:
+            others = {
+                kind for kind in kinds if _OF_ANY_POWER.fullmatch(kind) or not _PER_ENERGY.fullmatch(kind)
+            }
+        elif is_of_units and kinds != {"A"} and are_powers:  # unit A may be a flat
+            others = kinds
+        else:
+            others = set(filter(_OF_ANY_POWER.fullmatch, kinds)) if is_of_units or are_powers else set()
+        for row, cell in enumerate(cells):
+            if cell in others and not _KILOWATTS.fullmatch(cell):
+                table.refuse(row, f"{title} is {cell[:40]}, but powers must be in kW")
+
+
+def refuse_other_prices(table: CsvTable) -> None:
+    """Refuses a file of prices in whole money per MWh, if a column that is not read gives another unit."""
+    if currency := hundredths_named_apart(table):
+        table.refuse(0, f"its currency is {currency}, but prices must be in whole money per MWh")
+    for row, unit in enumerate(units_of_price(table) or ()):
+        with suppress(ValueError):
+            if _KILOWATTS.fullmatch(unit) or factor_to_mwh(unit) in (None, 1):
+                continue
+        table.refuse(row, f"its prices are in {unit[:40]}, but they must be per MWh")
 
 
 def _unclaimed(table: CsvTable) -> Iterator[tuple[str, list[str]]]:
@@ -52,4 +82,4 @@ def _unclaimed(table: CsvTable) -> Iterator[tuple[str, list[str]]]:
     taken = {word for title, _ in columns if not _UNIT.search(title) for word in words_of(title)}
     for title, cells in columns:
         if not _UNIT.search(title) or taken.isdisjoint(set(words_of(title)) - set(table.cells)):
-            yield title, [cell.strip() for cell in cells]
+            yield title, [cell.strip()[:_LONGEST] for cell in cells]

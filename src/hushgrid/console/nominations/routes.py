@@ -1,5 +1,6 @@
 """The routes under /api/nominations. They are posted as prices are, and the auditor's copy confirms them."""
 
+import asyncio
 from collections.abc import Callable
 from itertools import repeat
 from typing import Annotated
@@ -111,7 +112,7 @@ def routes(board: Board) -> APIRouter:
         if board.timetable.period_s is None:
             raise HTTPException(409, "These gates have no period, so post JSON with a first_interval.")
         try:
-            rows = rows_of(await request.body(), up_price, down_price)
+            rows = await asyncio.to_thread(rows_of, await request.body(), up_price, down_price)
         except BadInput as error:
             raise HTTPException(400, f"{error}.") from error
         if len(rows) > _MOST_A_POST:

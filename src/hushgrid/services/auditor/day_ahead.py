@@ -14,20 +14,22 @@ from statistics import fmean
 
 import msgspec
 
-from hushgrid.market.outlook import HOUR, DayAhead
+from hushgrid.market.outlook import DAY, HOUR, DayAhead
 from hushgrid.market.price_lists import first_interval_priced
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.units import MAX_PRICE
 from hushgrid.system.csv_table import CsvTable, read_csv
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file
-from hushgrid.system.timestamps import timestamps
+from hushgrid.system.periods import periods, timestamps, unread_lengths
 from hushgrid.system.unit_columns import hundredths_named_apart, units_of_price
 from hushgrid.system.unit_names import factor_to_mwh, names_hundredths
 
 log = logging.getLogger(__name__)
 
 _HOUR_S = 3600
+_MOST_INTERVALS = 31 * DAY
+"""Of one price."""
 _KEPT_FILE = "day-ahead.json"
 
 
@@ -72,28 +74,44 @@ class DayAheadFile:
 
     def _read(self, path: Path) -> DayAhead:
         table = read_csv(path, ["price"], ["starts_at", "ends_at", "interval", "unit"], converts="price")
-        starts, most_intervals = _starts(table, self._timetable)
+        starts, ends = _periods(table, self._timetable)
         prices, gaps = _by_start(table, starts, _per_mwh(table))
         if all(map(math.isnan, prices.values())):
             raise BadInput(f"{path} {gaps[0]}" if gaps else f"{path}: it has no rows")
         if gaps:
             log.warning("%s: %d periods have no price. The first is at %s", path, len(gaps), gaps[0])
-        return _by_hour(prices, most_intervals)
+        return _by_hour(prices, dict(zip(starts, ends, strict=True)))
 
 
-def _starts(table: CsvTable, timetable: Timetable) -> tuple[list[float], int]:
-    """Returns when each row's period starts, in intervals, and the most intervals that a price lasts."""
+def _periods(table: CsvTable, timetable: Timetable) -> tuple[list[float], list[float]]:
+    """Returns when each row's period starts, and when it ends at the latest, in intervals."""
     period_s = timetable.period_s
     if period_s and ("starts_at" in table.cells or "ends_at" in table.cells):
-        times = timestamps(table, "starts_at") if "starts_at" in table.cells else _starts_by_ends(table)
-        return [(at - timetable.first_gate_at) / period_s for at in times], math.ceil(_HOUR_S / period_s)
+        starts, ends = (
+            [(at - timetable.first_gate_at) / period_s for at in each] for each in _in_seconds(table)
+        )
+        return starts, ends
     if "interval" not in table.cells:
         needed = "starts_at, or ends_at" if period_s else "interval, since this market has no period"
         raise BadInput(f"{table.path} line {table.header.line}: give the column {needed}")
     intervals = table.whole_numbers("interval").tolist()
     if period_s and {1, 2} <= {*intervals}:
         table.refuse(0, "interval seems to count a day's periods, and not the market's: give starts_at")
-    return intervals, HOUR
+    return intervals, [first + HOUR for first in intervals]
+
+
+def _in_seconds(table: CsvTable) -> tuple[list[float], list[float]]:
+    """A price whose end is not given lasts for an hour at most."""
+    if "starts_at" not in table.cells:
+        starts = _starts_by_ends(table)
+        return starts, [start + _HOUR_S for start in starts]
+    found = periods(table)
+    starts, ends = [each.starts_at for each in found], [end or start + _HOUR_S for start, end in found]
+    for title, said_s in unread_lengths(table, starts) if "ends_at" not in table.cells else ():
+        for row, (start, end) in enumerate(zip(starts, ends, strict=True)):
+            if min(said_s[row], default=0.0) > end - start:
+                table.refuse(row, f"{title!r} seems to end its period: give ends as ends_at, or delete it")
+    return starts, ends
 
 
 def _starts_by_ends(table: CsvTable) -> list[float]:
@@ -155,18 +173,21 @@ def _by_start(
     return by_start, list(gaps.values())
 
 
-def _by_hour(by_start: dict[float, float], most_intervals: int) -> DayAhead:
-    """A price holds until the next period starts, or for `most_intervals`.
+def _by_hour(by_start: dict[float, float], ends: dict[float, float]) -> DayAhead:
+    """A price holds until the next period starts, or until its own ends.
 
     The forecast's hours count from interval 0, so may straddle the clock's. Each gets its intervals' mean.
     """
-    by_interval = defaultdict(list)
+    by_interval, last = defaultdict(list), defaultdict[int, int](int)
     for start, price in by_start.items():
-        by_interval[first_interval_priced(start)].append(price)
+        by_interval[first := first_interval_priced(start)].append(price)
+        last[first] = max(
+            last[first], first + 1, first_interval_priced(min(ends[start], start + _MOST_INTERVALS))
+        )
     by_hour = defaultdict(list)
     for start, following in pairwise([*sorted(by_interval), math.inf]):
         first = int(start)
         if known := [price for price in by_interval[first] if not math.isnan(price)]:
-            for interval in range(first, int(min(following, first + most_intervals))):
+            for interval in range(first, int(min(following, last[first]))):
                 by_hour[interval - interval % HOUR].append(fmean(known))
     return {first: fmean(prices) for first, prices in by_hour.items()}
