@@ -642,6 +642,19 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N923](N923-a-slow-disk-adopts-too-late.md) | a directory just before a gate left out a host with a slow disk | fixed |
 | [Q8](Q8-one-bit-costs-other-agents.md) | one flipped bit in a sealed file left out other agents | fixed |
 | [N1065](N1065-a-clock-that-is-set-right.md) | a host whose clock was set right held, since its neighbours were down | fixed |
+| [SC21](SC21-a-refused-event-lifts-the-operators-cap.md) | a supplier's refused event later lifted the operator's own cap and guard | fixed |
+| [SC22](SC22-a-plan-overwrites-a-fixed-one.md) | one day's plan overwrote the next day's fixed one | fixed |
+| [SC16](SC16-a-plan-without-confirmed-prices.md) | a plan was fixed without the prices that another console had confirmed | fixed |
+| [SC8](SC8-the-plan-is-cut-to-the-target.md) | the plan was cut to the peak target, though every reading was above it | fixed |
+| [SC9](SC9-the-plan-is-an-hour-off.md) | after the clocks changed, the plan was an hour off | fixed |
+| [SC15](SC15-a-plan-of-one-hour.md) | after a change of zone, tomorrow's plan had one hour | fixed |
+| [SC7](SC7-a-running-hours-verdict.md) | a running hour's verdict was wrong wherever its cap changed | fixed |
+| [SC14](SC14-an-event-moves-to-the-earlier-gate.md) | an event's time in the minute after a gate stood for that gate | fixed |
+| [CO2](CO2-a-late-nomination-moves-a-closed-interval.md) | a nomination that was posted after a gate changed that gate's import | fixed |
+| [CO4](CO4-a-post-misses-the-gate-that-it-names.md) | a post was answered with a gate that it missed | fixed |
+| [CO3](CO3-a-cut-off-console-denies-posts.md) | a console that was cut off from etcd denied confirmed posts, with 200 | fixed |
+| [CO6](CO6-health-goes-back-to-fresh.md) | `/api/health` went back to `fresh` as an outage ended | fixed |
+| [OP5](OP5-a-restore-revives-a-schedule.md) | a restore brought a withdrawn schedule back into force | fixed |
 | [N1026](N1026-a-switch-with-an-old-leader.md) | a switch of protocol was signed while the leader could not speak it | fixed |
 | [N1051](N1051-a-revoked-coordinator-that-was-down.md) | a revoked coordinator that was down got stale records signed | fixed |
 | [N1300](N1300-a-ven-beside-an-older-auditor.md) | a coordinator with a VEN got no record from an auditor of 0.3.0 | fixed |

@@ -153,3 +153,67 @@ def test_the_answer_follows_the_record_if_a_gate_closes_while_prices_are_stored(
             "/api/prices", json={"first_interval": 0, "prices": [900], "per": "MWh"}
         )
     assert filed.json() == {"first_interval": first, "last_interval": 11}
+
+
+def racing(market, path, body, is_seen=False, is_recorded=True):
+    """Posts while the gate of interval 1 closes. Its leader looks just before the store has it, or after."""
+    site, board = market.site, market.site.board()
+    change = board._store.change
+
+    def slowly(topic, edit):
+        before = site.at_gate()
+        changed = change(topic, edit)
+        market.periods = 1.01
+        if is_recorded:
+            site.commit(**(site.at_gate() if is_seen else before).figures(None, (0.0, 0.0), 0.0))
+        board.records.poll()
+        return changed
+
+    with mock.patch.object(board._store, "change", slowly):
+        return site.client(board).post(f"/api/{path}", json=body)
+
+
+@pytest.mark.parametrize("is_seen", [True, False])
+def test_a_nomination_that_races_a_gate_is_answered_with_the_first_that_it_reached(market, is_seen):
+    answer = racing(market, "nominations", {"first_interval": 1, "step_s": 1800, "import_kw": [200]}, is_seen)
+    assert [each["first_interval"] for each in answer.json()["periods"]] == [1 if is_seen else 2]
+
+
+def test_a_nomination_that_misses_its_only_gate_is_refused(market):
+    answer = racing(market, "nominations", {"first_interval": 1, "step_s": 300, "import_kw": [200]})
+    assert answer.status_code == 400 and "sets no interval" in answer.text
+
+
+@pytest.mark.parametrize(("is_seen", "status"), [(True, 202), (False, 400)])
+def test_an_event_that_misses_its_first_gate_is_refused(market, is_seen, status):
+    event = {"starts_at": market.at(1), "ends_at": market.at(13), "cap_kw": 100, "guard_kw": 200}
+    assert racing(market, "events", event, is_seen).status_code == status
+    assert bool(gate(market.site).events) == is_seen
+
+
+def test_a_control_that_races_a_gate_names_none_until_that_gate_has_its_record(market):
+    with mock.patch("hushgrid.console.closing_gate.POST_STANDS_S", 0.0):
+        answer = racing(market, f"controls/{FIRST}", OUT, is_recorded=False)
+    assert answer.status_code == 424 and "only its record can say" in answer.text
+
+
+@pytest.mark.parametrize(
+    "late",
+    [
+        {"first_interval": 7, "step_s": 1800, "import_kw": [100]},
+        {"first_interval": 4, "step_s": 1800, "import_kw": [7000]},
+        None,
+    ],
+    ids=["the following period", "the running period's end", "a withdrawal"],
+)
+def test_a_closed_gate_looks_ahead_only_to_what_was_nominated_before_it(market, late):
+    market.send(0.4, "controls/terms", {"ramp_kw": 100})
+    market.send(0.5, "nominations", {"first_interval": 1, "step_s": 1800, "import_kw": [5000]})
+    market.send(0.6, "nominations", {"first_interval": 7, "step_s": 1800, "import_kw": [5500]})
+    at_the_gate = market.site.at_gate()
+    market.send(1.1, "nominations", late)
+    market.send(1.2, "prices", {"first_interval": 2, "prices": [50], "per": "MWh"})
+    assert market.site.at_gate().bid == at_the_gate.bid
+    market.site.commit(**market.site.at_gate().figures(None, (0.0, 0.0), 0.0))
+    assert "nominations_lost" not in alarms(market.site)
+    assert market.site.posted().nomination(7) != market.site.posted().earlier_nominations[-1]

@@ -15,6 +15,7 @@ from hushgrid.system.calendar import Calendar
 from tests.console.past_events import commit_an_event_that_is_changed_and_cancelled
 from tests.console.posting import alarms, gate
 from tests.console.support import Site, importing
+from tests.zones import clock_at
 
 
 def body(site: Site, first: int = 2 * HOUR, end: int = 4 * HOUR, **more: object) -> dict:
@@ -164,3 +165,35 @@ def test_a_cancelled_event_is_reported_as_it_ran_and_each_hour_with_its_own_limi
     assert hours == [(12, 200, [200]), (12, 250, [200, 300]), (2, 300, [300])]
     assert outcome["stopped_at"] == listed["ends_at"]
     assert (outcome["guard_before_kw"], outcome["guard_after_kw"]) == (280, 380)
+
+
+def test_a_time_just_after_a_gate_stands_for_the_later_gate(event_site: Site) -> None:
+    starts_at = event_site.timetable.gate_at(0) + 30
+    event = body(event_site, starts_at=starts_at, ends_at=starts_at + 3600)
+    assert event_site.client(event_site.board()).post("/api/events", json=event).json()["id"] == 1
+
+
+def outcome_after(site: Site, events: list[Event], import_kw: list[float]) -> dict:
+    """Commits a record for each import, as the meter reads it. The last of `events` goes on."""
+    changes = (Change(1, "ana", 0.0, "an event"),)
+    for interval, kw in enumerate(import_kw):
+        controls = Controls(changes, (), None, (events[min(interval, len(events) - 1)],))
+        figures = importing(kw) | {"residual_kw": 0.0, "controls": controls}
+        site.commit(**figures, total_lo_kw=kw, total_hi_kw=kw, fill=0.0, generators={})
+    return site.client(site.board()).get(f"/api/events/{events[0].first}").json()
+
+
+@pytest.mark.parametrize(("cap_kw", "import_kw", "verdict"), [(100.0, 400.0, "kept"), (900.0, 412.0, "over")])
+def test_a_running_hour_is_judged_by_the_caps_of_its_ended_intervals(tmp_path, cap_kw, import_kw, verdict):
+    event = Event(0, HOUR, 400.0, 5000.0, 400.0, 0)
+    events = [event] * 6 + [event._replace(cap_kw=cap_kw)]
+    (hour,) = outcome_after(Site(tmp_path), events, [import_kw] * 7)["hours"]
+    assert hour["verdict"] == verdict
+
+
+def test_the_peaks_round_an_event_are_of_the_clocks_quarter_hours(tmp_path) -> None:
+    site = Site(tmp_path, Timetable(first_gate_at=datetime(2025, 1, 31, 17, 5, tzinfo=UTC).timestamp()))
+    import_kw = [900.0 if interval in (2, 3, 4, 26, 27, 28) else 300.0 for interval in range(32)]
+    with clock_at(site.timetable.gate_at(31) + 10):
+        outcome = outcome_after(site, [Event(9, 9 + HOUR, 400.0, 5000.0, 400.0, 0)], import_kw)
+    assert (outcome["peak_before_kw"], outcome["peak_after_kw"]) == (900, 900)

@@ -173,3 +173,20 @@ def test_a_file_in_doubt_is_refused_with_the_cause(client, text, said):
     reply = client.post(f"{PATH}/csv", content=text)
     assert reply.status_code == 400 and said in reply.json()["detail"]
     assert client.get(PATH).json()["periods"] == []
+
+
+@pytest.mark.parametrize("is_withdrawn", [True, False])
+def test_a_restore_does_not_bring_back_what_a_lost_post_had_replaced(event_site, client, is_withdrawn):
+    client.post(PATH, json=HALF_HOURS)
+    backup = back_up(event_site)
+    amended = {"first_interval": 3, "step_s": 600, "import_kw": [42]}
+    (client.delete(PATH) if is_withdrawn else client.post(PATH, json=amended)).raise_for_status()
+    clear(event_site)
+    event_site.lose_posts()
+    restore(backup, event_site)
+    client = event_site.client(event_site.board())
+    listed = [each["first_interval"] for each in client.get(PATH).json()["periods"]]
+    assert listed == ([] if is_withdrawn else [1, 5, 7])
+    assert clear(event_site, 4) == ([None] * 4 if is_withdrawn else [5000, None, None, 5000])
+    client.post(PATH, json=HALF_HOURS).raise_for_status()
+    assert clear(event_site, 2) == [5000, -1000]

@@ -1,20 +1,24 @@
 """Tomorrow's plan and events that shed against it, on the ledger of a made-up fleet."""
 
 from datetime import datetime
+from itertools import pairwise
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from hushgrid.console.plan import planner
 from hushgrid.console.plan.forecast import SLOTS, Fit
+from hushgrid.fleet.directory.charter import Charter
 from hushgrid.ledger.export import from_jsonl, jsonl_lines
 from hushgrid.market.connection import GridBid
 from hushgrid.market.events import Programme
 from hushgrid.market.outlook import DAY
 from hushgrid.market.timetable import Timetable
+from hushgrid.system.calendar import Calendar
 from tests.console.posting import back_up, restore
 from tests.console.support import GRID, Site, give_directory
-from tests.zones import clock_at
+from tests.zones import clock_at, moment
 
 MIDNIGHT = datetime.fromisoformat("2026-03-02T00:00Z").timestamp()
 TOMORROW = 3 * DAY
@@ -48,10 +52,13 @@ def test_a_fleet_that_has_never_answered_a_price_offers_nothing():
 class Market:
     """It has imported 4,000 kW in even half hours and 5,000 in odd ones, and it is 23:20 on its third day."""
 
-    def __init__(self, site: Site) -> None:
+    def __init__(self, site: Site, import_kw: list[float] | None = None) -> None:
         self.site = site
-        for at in range(NOW):
-            self._commit(4000.0 + 1000 * (at // 6 % 2), GridBid(GRID.terms, 60.0).figures(None, (0, 0), 0.0))
+        self.meter(import_kw or [4000.0 + 1000 * (at // 6 % 2) for at in range(NOW)])
+
+    def meter(self, import_kw: list[float]) -> None:
+        for kw in import_kw:
+            self._commit(kw, GridBid(GRID.terms, 60.0).figures(None, (0, 0), 0.0))
 
     def call(self, method: str, path: str, body: dict | None = None, role: str = "operator"):
         with clock_at(self.site.timetable.gate_at(self.site.ledger.head().interval) + 10):
@@ -165,3 +172,77 @@ def test_an_event_that_shed_takes_a_plain_cap_and_is_still_reported_against_the_
 def test_what_cannot_be_planned_is_refused_with_the_cause(event_site, path, status, said):
     reply = event_site.client(event_site.board()).get(f"/api/{path}")
     assert reply.status_code == status and said in reply.text
+
+
+@pytest.fixture
+def market_in(tmp_path, monkeypatch):
+    def make(zone: str, begins: str, import_kw: list[float], period_s: float = 300) -> Market:
+        site = Site(tmp_path, Timetable(first_gate_at=moment(begins, zone), period_s=period_s))
+        give_directory(tmp_path, programme=Programme(400.0, events_a_month=3))
+        monkeypatch.setattr(Charter, "calendar", Calendar(zone))
+        return Market(site, import_kw)
+
+    return make
+
+
+def test_a_day_whose_last_period_is_short_leaves_the_next_days_fixed_plan_alone(market_in):
+    market = market_in("Europe/Berlin", "2026-03-28T12:00", [300.0] * 3, period_s=900)
+    monday = market.call("POST", "plan", {"day": "2026-03-30"}).json()
+    market.meter([900.0] * 12)
+    sunday = market.call("POST", "plan", {"day": "2026-03-29"}).json()
+    assert sunday["fixed"] and sunday["periods"][-1]["ends_at"] == monday["periods"][0]["starts_at"]
+    again = market.call("GET", "plan?day=2026-03-30").json()
+    assert (again["fixed"], again["periods"]) == (True, monday["periods"])
+
+
+@pytest.mark.parametrize("zone", ["Europe/Berlin", "Asia/Kathmandu"])
+def test_after_a_change_of_zone_a_plan_has_its_whole_day_and_keeps_what_was_fixed(
+    market_in, monkeypatch, zone
+):
+    market = market_in("UTC", "2026-03-02T12:00", [300.0] * 3)
+    today = market.call("POST", "plan", {"day": "today"}).json()["periods"]
+    monkeypatch.setattr(Charter, "calendar", Calendar(zone))
+    market.meter([900.0] * 12)
+    periods = market.call("POST", "plan", {}).json()["periods"]
+    assert all(earlier["ends_at"] == later["starts_at"] for earlier, later in pairwise(periods))
+    assert periods[0]["starts_at"] <= moment("2026-03-03T00:00", zone)
+    assert periods[-1]["ends_at"] == moment("2026-03-04T00:00", zone)
+    overlapping = [each for each in periods if each["starts_at"] < today[-1]["ends_at"]]
+    assert overlapping == today[-len(overlapping) :]
+    across = market.hours(today[-1]["first_interval"], 2) | {"shed_kw": 100, "guard_kw": 6000}
+    assert market.call("POST", "events", across).status_code == 202
+
+
+def test_a_plan_and_the_day_before_go_by_the_clock_on_the_day_that_it_changes(market_in):
+    day_kw = [900.0 if 18 * 12 <= at < 19 * 12 else 400.0 for at in range(DAY)]
+    market = market_in("Europe/Berlin", "2026-03-27T00:00", (day_kw * 2)[:-8])
+    six_pm = moment("2026-03-29T18:00", "Europe/Berlin")
+    periods = market.call("GET", "plan").json()["periods"]
+    assert [each["starts_at"] for each in periods if each["import_kw"] > 500] == [six_pm, six_pm + 1800]
+    event = {"starts_at": six_pm, "ends_at": six_pm + 3600, "cap_kw": 100, "guard_kw": 6000}
+    first = market.call("POST", "events", event).json()["id"]
+    market.clear(8 + 18 * 12)
+    assert market.call("GET", f"events/{first}").json()["hours"][0]["day_before_kw"] == 900
+
+
+@pytest.mark.parametrize("import_kw", [7000.0, 9000.0, -2500.0])
+def test_a_plan_has_what_the_meter_always_reads_even_beyond_the_target(market_in, import_kw):
+    market = market_in("UTC", "2026-03-02T12:00", [import_kw] * 12)
+    periods = market.call("POST", "plan", {"nominate": True}).json()["periods"]
+    assert {each["import_kw"] for each in periods} == {import_kw}
+
+
+def test_a_plan_is_fixed_with_prices_that_another_console_confirms_while_it_is_drafted(
+    market_in, monkeypatch
+):
+    market = market_in("UTC", "2026-03-02T12:00", [300.0] * 12)
+    prices, fit_of = [{"first_interval": DAY // 2, "per": "MWh", "prices": [80] * 24}], planner.fit_of
+
+    def while_prices_come(*given):
+        if prices:
+            market.call("POST", "prices", prices.pop()).raise_for_status()
+        return fit_of(*given)
+
+    monkeypatch.setattr(planner, "fit_of", while_prices_come)
+    fixed = market.call("POST", "plan", {}).json()
+    assert (fixed["fixed"], fixed["unpriced_periods"]) == (True, 0)

@@ -96,7 +96,9 @@ def as_the_gate_closes(tmp_path, route, post):
 
 def test_nor_for_one_whose_gate_closes_while_the_post_is_stored(tmp_path):
     post = {"first_interval": 3, "step_s": 300, "per": "MWh", "prices": [900]}
-    assert as_the_gate_closes(tmp_path, "/api/prices", post).status_code == 400
+    with mock.patch("hushgrid.console.closing_gate.POST_STANDS_S", 0.0):
+        answer = as_the_gate_closes(tmp_path, "/api/prices", post)
+    assert answer.status_code == 424 and "only its record can say" in answer.text
 
 
 def test_nor_is_a_reading_confirmed_then(tmp_path):

@@ -121,3 +121,14 @@ def test_a_console_that_starts_while_no_records_are_written_reissues_the_schedul
     site.report(leading=False)
     site.refresh(board := site.board())
     assert site.client(board).get("/api/schedule").status_code == 200
+
+
+def test_health_does_not_go_back_to_fresh_as_the_stale_record_comes(tmp_path):
+    site, _ = site_at(tmp_path, 300 + 243)
+    client = site.client(board := site.board())
+    assert client.get("/api/health").json()["standing"]["interval"] == 1
+    site.commit(reason="deadline")
+    board.records.poll()
+    health = client.get("/api/health").json()
+    assert (health["standing"]["state"], health["standing"]["interval"]) == ("stale", 1)
+    assert health["newest"]["interval"] == 1

@@ -1,4 +1,4 @@
-"""All that the console knows, kept current by six threads, so that a request only reads memory.
+"""All that the console knows, kept current by six threads, so that most requests only read memory.
 
 They follow the ledger, what is posted beside it, the auditor and the coordinator's report, scrub the ledger
 and store the alarms, because each can stall alone. Each replaces its attributes whole, so readers need no
@@ -6,6 +6,7 @@ lock.
 """
 
 import logging
+import math
 import threading
 import time
 from collections.abc import Callable
@@ -35,6 +36,7 @@ from hushgrid.console.reissue import Reissue, reissue
 from hushgrid.console.report import Report, if_live
 from hushgrid.console.standing import slow_for_s, standing_of
 from hushgrid.console.times import Times, clearing_times
+from hushgrid.console.views import Summary
 from hushgrid.fleet.ledger_access import is_shared_key
 from hushgrid.ledger.genuine import GenuineReader
 from hushgrid.ledger.location import open_reader
@@ -69,6 +71,9 @@ class Board:
         self.grid = config.grid_under(signer.directory().charter)
         self.names: dict[str, str] = {}
         self.posted = Posted()
+        self._reading_posts = threading.Lock()
+        self._read_posts, self._posts_read_at = Posted(), -math.inf
+        """The last read for a request, and when it began by the monotonic clock."""
         self.orders = Orders()
         self.ven_failures: list[str] = []
         """Why the supplier's events have not all been called."""
@@ -97,11 +102,11 @@ class Board:
         problems = health.problems
         if all(problem.code != "overdue" for problem in problems):
             problems = overdue(recent, self._report, self.timetable, time.time(), self._started_at) + problems
-        standing = self._standing(health, problems, recent)
-        is_current = (problems, standing) == (health.problems, health.standing)
-        return (
-            health if is_current else health.model_copy(update={"problems": problems, "standing": standing})
-        )
+        current = {"problems": problems, "standing": self._standing(problems, recent)}
+        if (head := recent.head) and (health.newest is None or health.newest.interval != head.interval):
+            current["newest"] = Summary.of(head, self.clearing_s.get(head.interval))
+        is_current = all(getattr(health, name) == value for name, value in current.items())
+        return health if is_current else health.model_copy(update=current)
 
     @property
     def report(self) -> Report | None:
@@ -122,6 +127,22 @@ class Board:
         if self.may_be_behind(recent := self.records.recent):
             raise Unavailable(recent.error or "it may lack its newest records, until a leader has checked it")
         return recent
+
+    def read_posts(self) -> Posted:
+        """Returns what has been posted at any console before this call, or raises `Unavailable`. It blocks.
+
+        Callers that wait together share one read of the store.
+        """
+        asked_at = time.monotonic()
+        with self._reading_posts:
+            if error := self.current().error:
+                raise Unavailable(error)
+            if self._posts_read_at <= asked_at:
+                began_at = time.monotonic()
+                self.meet_the_auditor()
+                self._read_posts, self._posts_read_at = self.posts.read(), began_at
+            self.posted = self._read_posts
+            return self._read_posts
 
     def reissue(self, recent: Recent) -> Reissue | None:
         """What takes the place of a record that is overdue at this moment."""
@@ -215,16 +236,16 @@ class Board:
             health.problems.extend(price_problems(recent.records, self.posted, self.grid.wholesale_price))
             health.problems.extend(nomination_problems(recent.head, self.posted))
         health.problems.sort(key=lambda problem: problem.severity != "critical")
-        standing = self._standing(health, health.problems, recent)
+        standing = self._standing(health.problems, recent)
         timed = self.times.newest()
         return health.model_copy(update={"standing": standing, "timed_interval": timed and timed.interval})
 
-    def _standing(self, health: ClusterHealth, problems: list[Problem], recent: Recent) -> Standing:
+    def _standing(self, problems: list[Problem], recent: Recent) -> Standing:
         reissued, live = self.reissue(recent), self.live_report
         if self.may_be_behind(recent) and (reissued or (live and live.health.leading)):
             return Standing(state="doubtful", interval=recent.head.interval if recent.head else None)
         is_slow = slow_for_s(recent, self.timetable, self.records.clock.now()) is not None
-        return standing_of(health.newest, reissued, problems, is_slow)
+        return standing_of(recent.head, reissued, problems, is_slow)
 
     def _poll_records(self) -> None:
         self.records.poll()

@@ -14,7 +14,6 @@ import math
 import time
 from collections import defaultdict
 from collections.abc import Callable
-from contextlib import suppress
 from datetime import UTC, datetime
 from typing import Annotated, NamedTuple
 
@@ -22,7 +21,8 @@ import msgspec
 from fastapi import APIRouter, HTTPException, Request, Response
 from pydantic import AwareDatetime, BaseModel, ConfigDict, Field
 
-from hushgrid.console.board import AWAITS_THE_AUDITOR_S, POLL_S, Board
+from hushgrid.console.board import AWAITS_THE_AUDITOR_S, Board
+from hushgrid.console.closing_gate import first_reached, records_meanwhile
 from hushgrid.console.events.target import event_target
 from hushgrid.console.orders import controls_and_next_interval
 from hushgrid.console.replies import Slots, Wait, refusals
@@ -161,6 +161,10 @@ class Filed(NamedTuple):
     next_gate: int
     """The first that was surely still open once the store had the post."""
     is_at_auditor: bool
+    post: Post | None
+    """None if there was nothing to post."""
+    first_reached: int = 0
+    """The first interval that its prices, nominations or plan set."""
 
 
 class Writer:
@@ -169,6 +173,12 @@ class Writer:
         self._slots = Slots(8, "changes")
 
     async def post(self, request: Request, edit: Edit) -> Filed:
+        filed = await self._file(request, edit)
+        if (post := filed.post) and (post.prices or post.nominations or post.plan):
+            return filed._replace(first_reached=await first_reached(self._board, post, filed.next_gate))
+        return filed
+
+    async def _file(self, request: Request, edit: Edit) -> Filed:
         with self._slots.take():
             try:
                 return await asyncio.to_thread(self._post, Wait(request), edit)
@@ -185,9 +195,16 @@ class Writer:
         def edit(posted: Posted, head: Record | None) -> Post:
             return post_of(board, msgspec.structs.replace(order, at=board.records.clock.now()), posted, head)
 
-        posted = (await self.post(request, edit)).posted
-        board.orders.accept(posted.orders[-1])
-        return posted
+        filed = await self.post(request, edit)
+        board.orders.accept(made := filed.posted.orders[-1])
+        if records := await records_meanwhile(board, made.first_interval, filed.next_gate):
+            coming = controls_to_come(board, filed.posted, board.records.recent.head)
+            listed = filter(None, (*(record.controls for record in records), coming))
+            for change in (change for controls in listed for change in controls.changes):
+                if change.at == made.at and change.what.startswith(REFUSED):
+                    missed = f"The gate of interval {made.first_interval} closed as this was stored"
+                    raise HTTPException(400, f"{missed}, so it is {change.what}.")
+        return filed.posted
 
     def _post(self, wait: Wait, edit: Edit) -> Filed:
         """A post must be dated after all others, also those that only the auditor or a record knows of."""
@@ -197,27 +214,22 @@ class Writer:
         marks = (head.price_mark, head.nomination_mark) if head else ()
         after = max((mark.newest_at + BETWEEN_POSTS_S for mark in marks if mark), default=0.0)
 
+        made: list[Post | None] = []
+
         def make(posted: Posted) -> Post | None:
             wait.check()
-            return edit(posted, head)
+            made.append(edit(posted, head))
+            return made[-1]
 
         board.posted = posted = board.posts.add(make, lambda: max(after, board.records.clock.now()))
         closed = board.timetable.interval_at(board.records.clock.at_the_latest())
-        return Filed(posted, 0 if closed is None else closed + 1, board.posts.deposit(AWAITS_THE_AUDITOR_S))
+        next_gate = 0 if closed is None else closed + 1
+        return Filed(posted, next_gate, board.posts.deposit(AWAITS_THE_AUDITOR_S), made[-1])
 
 
 async def current_posts(board: Board) -> Posted:
-    """A console that has just started may have an old disk, so it first asks the auditor."""
-
-    def with_the_auditors() -> Posted:
-        board.poll_auditor()
-        return board.posts.read()
-
-    board.current()
-    if board.posts.may_lack_some:
-        with suppress(Unavailable):
-            board.posted = await asyncio.to_thread(with_the_auditors)
-    return board.posted
+    """Returns all that any console has confirmed. One that can't read the store must not guess."""
+    return await asyncio.to_thread(board.read_posts)
 
 
 def routes(board: Board) -> APIRouter:
@@ -273,7 +285,6 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
         count = len(body.prices)
         edges = body.edges(count, board.timetable, 3600.0 if count <= _HOURS_OF_A_LONG_DAY else None)
         spans = list(map(Span, edges, edges[1:], _per_mwh(body)))
-        firsts = []
 
         def edit(posted: Posted, head: Record | None) -> Post:
             next_interval = head.interval + 1 if head else 0
@@ -284,22 +295,14 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
                 Span(max(span.first, first), span.end, span.price) for span in spans if span.end > first
             ]
             posted.with_prices(to_come, next_interval)  # it may overflow
-            firsts.append(to_come[0])
             return Post(prices=tuple(to_come), next_interval=next_interval)
 
         filed = await writer.post(request, edit)
-        first = await _first_reached(board, firsts[-1], filed.next_gate)
-        if (firsts[-1].first + 1 if first is None else first) >= spans[-1].end:
-            raise HTTPException(400, "Their last gate closed as these prices were stored. Check its record.")
-        if first is None:
-            raise HTTPException(
-                424,
-                f"The gate of interval {firsts[-1].first} closed as these prices were stored, so only its "
-                "record can say whether they reached it. Send them again.",
-            )
         response.status_code = 200 if filed.is_at_auditor else 202
         return FiledPrices(
-            first_interval=first, last_interval=spans[-1].end - 1, at_auditor=filed.is_at_auditor
+            first_interval=filed.first_reached,
+            last_interval=spans[-1].end - 1,
+            at_auditor=filed.is_at_auditor,
         )
 
 
@@ -347,25 +350,6 @@ def _pending(board: Board, posted: Posted, head: Record | None) -> set[Span]:
             for each in lacking[span.price]
         )
     }
-
-
-async def _first_reached(board: Board, span: Span, next_gate: int) -> int | None:
-    """Returns the first interval that prices which have just been stored will set. `span` is their first.
-
-    If its gate closed meanwhile, the leader may have looked before or after, and only the record tells which.
-    Returns None if that does not come in time.
-    """
-    if next_gate <= span.first:
-        return span.first
-    until = time.monotonic() + POST_STANDS_S / 2
-    while (recent := board.records.recent).end <= span.first:
-        if time.monotonic() > until:
-            return None
-        await asyncio.sleep(POLL_S / 5)
-    is_used = any(
-        each.interval == span.first and each.wholesale_price == span.price for each in recent.records
-    )
-    return span.first if is_used else span.first + 1
 
 
 def _date_of_gate(interval: int, timetable: Timetable) -> datetime | None:

@@ -74,9 +74,9 @@ def routes(board: Board) -> APIRouter:
     async def call_relief(body: NewRelief, request: Request) -> ReliefList:
         """Calls a relief. For the hours of one that has been called, this sets its limit anew."""
         homes, head = _homes_of(board, body.substation), board.current().head
-        end, first = board.event_rules.interval_from(body.ends_at.timestamp()), board.next_gate(head) + 1
+        end, first = board.event_rules.gate_from(body.ends_at.timestamp()), board.next_gate(head) + 1
         if body.starts_at:
-            first = board.event_rules.interval_from(body.starts_at.timestamp())
+            first = board.event_rules.gate_from(body.starts_at.timestamp())
         elif standing := next_of(_to_come(board, await current_posts(board), head), first - 1):
             is_meant = (standing.substation, standing.end) == (body.substation, end)
             first = min(first, standing.first) if is_meant else first
@@ -112,8 +112,8 @@ def routes(board: Board) -> APIRouter:
             filed.append(FiledLoad(interval=reading.interval, used=is_used))
             return Post(substation_reading=reading) if is_used else None
 
-        await writer.post(request, edit)
-        return filed[-1]
+        next_gate, answer = (await writer.post(request, edit)).next_gate, filed[-1]
+        return answer.model_copy(update={"used": answer.used and next_gate <= answer.interval + 1})
 
     return router
 

@@ -6,8 +6,8 @@ from hushgrid.console.problems.ledger import is_finished
 from hushgrid.console.problems.problem import Problem
 from hushgrid.console.records import Recent
 from hushgrid.console.reissue import Reissue
-from hushgrid.console.views import Summary
 from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.record import Record
 from hushgrid.services.web.freshness import long_wait_s
 
 DOUBTS: tuple[ProblemCode, ...] = ("ledger_unreachable", "ledger_diverged", "overdue", "record_refused")
@@ -15,7 +15,7 @@ DOUBTS: tuple[ProblemCode, ...] = ("ledger_unreachable", "ledger_diverged", "ove
 
 
 def standing_of(
-    head: Summary | None, reissued: Reissue | None, problems: list[Problem], is_slow: bool
+    head: Record | None, reissued: Reissue | None, problems: list[Problem], is_slow: bool
 ) -> Standing:
     if any(problem.code in DOUBTS for problem in problems):
         return Standing(state="doubtful", interval=head.interval if head else None)

@@ -288,6 +288,9 @@ class Posted(msgspec.Struct, frozen=True):
     """Which post has each price. Without these, a record has no mark."""
     nominations: tuple[Nomination, ...] = ()
     """In order. No two overlap."""
+    nominated_from: int = 0
+    earlier_nominations: tuple[Nomination, ...] = ()
+    """Intervals before `nominated_from` have these, since their gates closed before the newest were made."""
     nomination_posts: PricePosts = PricePosts((), 0)
     plan: tuple[Planned, ...] = ()
     """In order, by the half hour."""
@@ -335,6 +338,25 @@ class Posted(msgspec.Struct, frozen=True):
 
     def nomination(self, interval: int) -> Nomination | None:
         return next((each for each in self.nominations if each.first <= interval < each.end), None)
+
+    def nominated_at(self, interval: int, mark: PriceMark | None) -> Self:
+        """Returns it with the nominations that stood at that gate. `mark` is that of an earlier record.
+
+        Where the mark shows that a newer post has been lost, an older one does not come back.
+        """
+        known = self.earlier_nominations if interval < self.nominated_from else self.nominations
+        for lost in self.nomination_posts.lost(mark, interval):
+            parts = (
+                msgspec.structs.replace(each, first=first, end=end)
+                for each in known
+                for first, end in (
+                    (each.first, min(each.end, lost.first)),
+                    (max(each.first, lost.end), each.end),
+                )
+                if first < end
+            )
+            known = tuple(parts)
+        return msgspec.structs.replace(self, nominations=known)
 
     def load_kw(self, substation: int, interval: int) -> float | None:
         read = self.substation_reading
@@ -439,8 +461,9 @@ class Posted(msgspec.Struct, frozen=True):
         if last.bid and scheduled_kw is None and reading and not bid.meter_stale:
             last_kw = shown(reading.import_kw - bid.residual_kw)
         ramp, before = ramp_in_force(ramp, controls), last.bid.shape if last.bid else None
-        nomination = self.nomination(interval)
-        following = nomination and self.nomination(nomination.end)
+        schedule = self.nominated_at(interval, last.nomination_mark)
+        nomination = schedule.nomination(interval)
+        following = nomination and schedule.nomination(nomination.end)
         shape = next_shape(before, interval, ramp, nomination, last_kw, shown(bid.residual_kw), following)
         for planned in (each for each in self.plan if each.first <= interval < each.end):
             shape = msgspec.structs.replace(shape or Shape(), planned_kw=planned.import_kw)

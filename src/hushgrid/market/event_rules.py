@@ -11,6 +11,7 @@ two lists, and `allows` the second if those same functions give it.
    a running event can get further hours, and not in such a month, or one event could go on for ever.
 """
 
+import math
 from collections.abc import Sequence
 from itertools import pairwise
 from typing import NamedTuple
@@ -24,6 +25,8 @@ from hushgrid.system.calendar import Calendar
 
 MOST_DAYS_AHEAD = 28
 MOST_LISTED = 100
+_SLACK_PERIODS = 1 / 300
+"""A second of five minutes. Some suppliers begin each hour a second past it."""
 
 Events = tuple[Event, ...]
 
@@ -45,8 +48,17 @@ class EventRules(NamedTuple):
         return self.timetable.first_gate_at + interval * self.period_s
 
     def interval_from(self, wall_s: float) -> int:
-        """Returns the interval of the first gate from that time on."""
+        """Returns the first interval of a day or a period that starts then, or just after that gate."""
         return first_interval_priced((wall_s - self.timetable.first_gate_at) / self.period_s)
+
+    def gate_from(self, wall_s: float) -> int:
+        """Returns the interval of the first gate from that time on. Events and reliefs go by this."""
+        return math.ceil(round((wall_s - self.timetable.first_gate_at) / self.period_s - _SLACK_PERIODS, 6))
+
+    def clock_shift(self, interval: int, since: int) -> int:
+        """Returns by how many intervals the board's clocks were put forward between those two gates."""
+        now_s, then_s = (self.calendar.offset_s(self.time_of(at)) for at in (interval, since))
+        return round((now_s - then_s) / self.period_s)
 
     def month_of(self, interval: int) -> str:
         return self.calendar.month_of(self.time_of(interval))

@@ -103,7 +103,7 @@ def follow(listing: Listing, gate: Gate) -> Step:
             kept = set(before.requests).difference(*(edit.old for edit in trial))
             try:
                 after = before.with_requests(kept.union(*trial.values()))
-                step, made = Step(_events_for(events, before, after, listing, gate), after), trial
+                step, made = _step_to(before, after, listing, gate), trial
             except ValueError as error:
                 reasons |= dict.fromkeys(attempt, str(error))
     refused = (edit for edit in edits if made.get(edit) != edit.new)
@@ -183,15 +183,16 @@ def _refusal(edit: _Edit, reason: str) -> Refusal:
     )
 
 
-def _events_for(events: Events, before: Followed, after: Followed, listing: Listing, gate: Gate) -> Events:
+def _step_to(before: Followed, after: Followed, listing: Listing, gate: Gate) -> Step:
     """Returns the events that give the caps of `after` instead of `before`, or raises `ValueError`."""
-    rules, interval, recorded, _ = gate
+    rules, interval, recorded, (events, followed, _) = gate
     old, new = before.caps, after.caps
     old_runs, new_runs = runs_of(old), runs_of(new)
     unchanged = [run for run in new_runs if run in old_runs and all(old[at] == new[at] for at in run)]
     calls = [_call(run, new, listing.guard_kw) for run in new_runs if run not in unchanged]
     changing = [each for each in to_come(events, interval) if each.left_at(interval) in old_runs]
-    ending = [each for each in events if each.cancelled_in is None and each.end == interval]
+    was_the_suppliers = interval - 1 in (followed or listing.inherited).caps
+    ending = [each for each in to_come(events, interval - 1) if each.end == interval and was_the_suppliers]
     for event in reversed(changing):  # a running event comes last, since it may grow into the others' hours
         if event.left_at(interval) not in unchanged:
             parts = [call for call in calls if _carries_on(call, event, interval)]
@@ -204,13 +205,29 @@ def _events_for(events: Events, before: Followed, after: Followed, listing: List
         elif same := [
             each for each in to_come(events, interval) if each.left_at(interval) == range(*call[:2])
         ]:
-            events = rules.called(events, call._replace(first=same[0].first), interval)
+            if not _is_asked_for(own := same[0], after, listing):
+                raise ValueError("the operator has called an event for other hours, which overlap it")
+            limits = min(call.cap_kw, own.cap_kw), min(call.guard_kw, own.guard_kw)
+            events = rules.called(events, Call(own.first, own.end, *limits), interval)
+            if limits != call[2:]:
+                after = after.with_override(range(*call[:2]), limits[0])
         elif call.first == interval and interval - 1 in asked_by(listing.requests):
             raise ValueError("it has begun, and an event must start at a gate to come")
         else:
             events = rules.called(events, call, interval)
     rules.check_one_gate(recorded, events, interval)
-    return events
+    return Step(events, after)
+
+
+def _is_asked_for(own: Event, followed: Followed, listing: Listing) -> bool:
+    """Returns whether the supplier's stretch that ends with an operator's event is that very event.
+
+    It is if both begin together, or if the operator called what was left of a stretch that had begun.
+    """
+    sources = {each.source for each in followed.requests}
+    asked = asked_by(tuple(each for each in listing.requests if each.source in sources))
+    starts = (run.start for run in runs_of(asked) if own.end - 1 in run)
+    return all(start == own.first or start < own.called_in for start in starts)
 
 
 def _call(run: range, caps: Caps, guard_kw: float) -> Call:

@@ -30,6 +30,8 @@ class Post(msgspec.Struct, frozen=True, omit_defaults=True):
     nominations: tuple[Nomination, ...] = ()
     plan: tuple[Planned, ...] = ()
     substation_reading: Reading | None = None
+    first_gate: int = 0
+    """The first that was open when those nominations were made. No earlier interval looks ahead to them."""
 
     @property
     def kind(self) -> Kind:
@@ -48,6 +50,9 @@ def in_force(posts: Sequence[Post]) -> tuple[Posted, set[int]]:
     next_interval = max((post.next_interval for post in posts), default=0)
     prices = list(_uncovered([post.prices for post in posts], next_interval))
     nominations = list(_uncovered([post.nominations for post in posts], next_interval))
+    nominated_from = max((post.first_gate for post in posts), default=0)
+    in_time = [post.nominations if post.first_gate < nominated_from else () for post in posts]
+    earlier = list(_uncovered(in_time, next_interval)) if next_interval < nominated_from else []
     plan = list(_uncovered([post.plan for post in posts], next_interval))
     by_time = {post.order.at: (place, post.order) for place, post in enumerate(posts) if post.order}
     orders = dict(by_time[at] for at in sorted(by_time)[-MOST_CHANGES:])
@@ -59,10 +64,12 @@ def in_force(posts: Sequence[Post]) -> tuple[Posted, set[int]]:
         wholesale=tuple(span for _, span in prices),
         last_intervals={at: last for at, last in ends.items() if last is not None},
         nominations=tuple(each for _, each in nominations if each.import_kw is not None),
+        nominated_from=nominated_from if next_interval < nominated_from else 0,
+        earlier_nominations=tuple(each for _, each in earlier if each.import_kw is not None),
         plan=tuple(each for _, each in plan),
         substation_reading=next(iter(loads.values()), None),
     )
-    return posted, {*(place for place, _ in prices + nominations + plan), *orders, *read, *loads}
+    return posted, {*(place for place, _ in prices + nominations + earlier + plan), *orders, *read, *loads}
 
 
 def posts_in(posted: Posted) -> list[Post]:

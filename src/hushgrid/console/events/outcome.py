@@ -1,12 +1,13 @@
 """How an event went, from the records around it. No I/O."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from itertools import groupby
 from statistics import fmean
 from typing import Literal, NamedTuple
 
 from hushgrid.console.metered import metered
 from hushgrid.console.views import View
+from hushgrid.market.event_rules import EventRules
 from hushgrid.market.events import Event
 from hushgrid.market.outlook import DAY, HOUR
 from hushgrid.protocol.record import Record
@@ -69,7 +70,7 @@ class _Peak(NamedTuple):
     guard_kw: float | None = None
 
 
-def outcome_of(event: Event, records: Sequence[Record], time_of: Callable[[int], float]) -> EventOutcome:
+def outcome_of(event: Event, records: Sequence[Record], rules: EventRules) -> EventOutcome:
     """`records` are consecutive, and cover what there is from a day before the event to a day after."""
     rows = metered(records)
     metered_kw = {row.interval: row.metered_kw for row in rows if row.metered_kw is not None}
@@ -77,20 +78,20 @@ def outcome_of(event: Event, records: Sequence[Record], time_of: Callable[[int],
     hours = []
     for first in event.intervals[::HOUR]:
         if own := [each for each in records if each.event and each.interval in event.left_at(first)[:HOUR]]:
-            hours.append(_hour(own, metered_kw, planned_kw, records[-1].interval))
+            hours.append(_hour(own, metered_kw, planned_kw, records[-1].interval, rules))
     guards_kw = {
         record.interval: each.guard_kw
         for record in records
         for each in record.events
         if each.first == event.first
     }
-    before = _peak(range(event.guarded.start, event.first)[::-1], metered_kw, guards_kw)
-    after = _peak(range(event.intervals.stop, event.guarded.stop), metered_kw, guards_kw)
+    before = _peak(range(event.guarded.start, event.first), metered_kw, guards_kw, rules)
+    after = _peak(range(event.intervals.stop, event.guarded.stop), metered_kw, guards_kw, rules)
     ended = (at for at in event.intervals if records and at < records[-1].interval)
     sheds = (record.controls.shed_of(event) for record in records if record.controls)
     return EventOutcome(
         id=event.first,
-        stopped_at=time_of(event.cancelled_in)
+        stopped_at=rules.time_of(event.cancelled_in)
         if event.cancelled_in is not None and event.intervals
         else None,
         hours=hours,
@@ -105,26 +106,29 @@ def outcome_of(event: Event, records: Sequence[Record], time_of: Callable[[int],
 
 
 def _hour(
-    records: list[Record], metered_kw: dict[int, float], planned_kw: dict[int, float], newest: int
+    records: list[Record],
+    metered_kw: dict[int, float],
+    planned_kw: dict[int, float],
+    newest: int,
+    rules: EventRules,
 ) -> EventHour:
     fresh = [record for record in records if record.status == "fresh"]
     caps_kw = [record.event.cap_kw for record in records if record.event]
-    cap_kw = fmean(caps_kw)
     ended = [record.interval for record in records if record.interval < newest]
     readings_kw, plans_kw = [*map(metered_kw.get, ended)], [planned_kw.get(each.interval) for each in records]
     return EventHour(
         starts_at=records[0].gate_closed_at,
         intervals=len(records),
-        cap_kw=cap_kw,
+        cap_kw=fmean(caps_kw),
         caps_kw=[each for each, _ in groupby(caps_kw)],
         scheduled_kw=_mean(record.import_kw for record in fresh),
         metered_kw=_mean(readings_kw),
-        verdict=_verdict(readings_kw, cap_kw),
+        verdict=_verdict(readings_kw, caps_kw[: len(ended)]),
         ended_intervals=len(readings_kw),
         metered_intervals=len(readings_kw) - readings_kw.count(None),
         planned_kw=None if None in plans_kw else _mean(plans_kw),
         delivered_kw=_delivered_kw(ended, metered_kw, planned_kw),
-        day_before_kw=_mean(metered_kw.get(record.interval - DAY) for record in records),
+        day_before_kw=_mean(metered_kw.get(_a_day_before(record.interval, rules)) for record in records),
         homes=round(fmean(record.homes for record in fresh)) if fresh else None,
         stale_intervals=len(records) - len(fresh),
     )
@@ -137,14 +141,24 @@ def _delivered_kw(
     return _mean(planned_kw[at] - metered_kw[at] for at in ended if at in metered_kw) if is_planned else None
 
 
-def _verdict(readings_kw: list[float | None], cap_kw: float) -> Verdict:
+def _a_day_before(interval: int, rules: EventRules) -> int:
+    """Returns the interval that began at the same time by the board's clocks."""
+    return interval - DAY + rules.clock_shift(interval, interval - DAY)
+
+
+def _verdict(readings_kw: list[float | None], caps_kw: list[float]) -> Verdict:
+    """Both are of the intervals that have ended."""
     if None in readings_kw or (import_kw := _mean(readings_kw)) is None:
         return "unknown"
-    return "over" if import_kw > (1 + _TOLERANCE) * cap_kw else "kept"
+    return "over" if import_kw > (1 + _TOLERANCE) * fmean(caps_kw) else "kept"
 
 
-def _peak(intervals: range, metered_kw: dict[int, float], guards_kw: dict[int, float]) -> _Peak:
-    quarters = (intervals[at : at + _QUARTER] for at in range(0, len(intervals), _QUARTER))
+def _peak(
+    intervals: range, metered_kw: dict[int, float], guards_kw: dict[int, float], rules: EventRules
+) -> _Peak:
+    """Quarter hours are the clock's. One that the event cuts counts with the part that is under the guard."""
+    on_the_quarter = rules.interval_from(rules.calendar.start_of(rules.calendar.day_of(rules.time_of(0))))
+    quarters = ([*each] for _, each in groupby(intervals, lambda at: (at - on_the_quarter) // _QUARTER))
     peaks = (_Peak(_mean(map(metered_kw.get, each)), _mean(map(guards_kw.get, each))) for each in quarters)
     known = (peak for peak in peaks if peak.import_kw is not None)
     return max(known, key=lambda peak: peak.import_kw or 0.0, default=_Peak())

@@ -92,7 +92,8 @@ def routes(board: Board, archive: Archive) -> APIRouter:
     @router.get("", responses=refusals(424, 429))
     async def peak_events(month: Month = None) -> EventList:
         """The events of a month in the board's zone. Without one: those to come, and this month's."""
-        rules, recent, events = board.event_rules, archive.recent(), _listed(board)
+        rules, events = board.event_rules, _listed(board, await current_posts(board))
+        recent = archive.recent()
         if month is None:
             return _list(board, events)
         end = rules.interval_from(rules.calendar.month(month).ends_at)
@@ -115,9 +116,7 @@ def routes(board: Board, archive: Archive) -> APIRouter:
     async def call_event(body: NewEvent, request: Request) -> PeakEvent:
         """Calls an event. For the hours of one that has been called, this sets its limits anew."""
         connection(board)
-        first, end = (
-            board.event_rules.interval_from(at.timestamp()) for at in (body.starts_at, body.ends_at)
-        )
+        first, end = (board.event_rules.gate_from(at.timestamp()) for at in (body.starts_at, body.ends_at))
         order = Order(request.state.token.name, UNDATED)
         if body.shed_kw is not None and body.cap_kw is None:
             shed = _shed(board, await current_posts(board), first, end, body.shed_kw)
@@ -131,18 +130,20 @@ def routes(board: Board, archive: Archive) -> APIRouter:
     @router.delete("/{id}", status_code=202, responses=refusals(404, 424, 429))
     async def cancel_event(id: EventId, request: Request) -> EventList:
         """Cancels an event from the next gate. It still counts, if the forecast may have had it."""
-        _named(_listed(board), id)
+        _named(_listed(board, await current_posts(board)), id)
         order = Order(request.state.token.name, UNDATED, cancel=id)
         return _list(board, _listed(board, await writer.order(request, order)))
 
     @router.get("/{id}", responses=refusals(404, 424, 429))
     async def event_outcome(id: EventId) -> EventOutcome:
         """How an event went, or has gone so far."""
-        recent = archive.recent()
-        called = _named((await archive.one(id)).events if id < recent.end else _listed(board), id)
-        records = await archive.span(recent, max(0, id - DAY), id + MOST_HOURS * HOUR + DAY + 1)
+        if id < (recent := archive.recent()).end:
+            called = _named((await archive.one(id)).events, id)
+        else:
+            called = _named(_listed(board, await current_posts(board)), id)
+        records = await archive.span(recent, max(0, id - DAY - HOUR), id + MOST_HOURS * HOUR + DAY + 1)
         versions = [each for record in records for each in record.events if each.first == id]
-        return outcome_of(versions[-1] if versions else called, records, board.event_rules.time_of)
+        return outcome_of(versions[-1] if versions else called, records, board.event_rules)
 
     return router
 

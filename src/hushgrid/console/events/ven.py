@@ -23,9 +23,9 @@ from hushgrid.console.events.supplier import Object, Supplier
 from hushgrid.console.settings import VenConfig
 from hushgrid.market.controls import Order, Posted, terms_in_force
 from hushgrid.market.event_rules import MOST_DAYS_AHEAD, Events
-from hushgrid.market.events import to_come
+from hushgrid.market.events import MOST_HOURS, to_come
 from hushgrid.market.following import Gate, Refusal, follow
-from hushgrid.market.outlook import DAY
+from hushgrid.market.outlook import DAY, HOUR
 from hushgrid.market.posts import Post
 from hushgrid.market.requests import (
     INHERITED,
@@ -154,7 +154,7 @@ class Ven:
             names[source] = name = str(event.get("id"))[:64]
             try:
                 wishes, ignored = read_event(event, reading.units, self._config.cap_kw, window)
-                requests += since(_requests(wishes, source, reading), interval - 1)
+                requests += since(_requests(wishes, source, reading), interval - MOST_HOURS * HOUR)
                 failures += [
                     f"its event {name} also asks for {kind}, which is not understood" for kind in ignored
                 ]
@@ -205,7 +205,7 @@ def _requests(wishes: list[Wish], source: str, reading: _Reading) -> Iterator[Re
     """
     gate, taken = reading.gate, [each for each in reading.taken if each.source == source]
     for wish in wishes:
-        first, end = gate.rules.interval_from(wish.starts_at), gate.rules.interval_from(wish.ends_at)
+        first, end = gate.rules.gate_from(wish.starts_at), gate.rules.gate_from(wish.ends_at)
         stays_a_cap = any(
             wish.cap_kw < reading.configured_kw or wish.cap_kw <= (each.cap_kw or 0.0)
             for each in taken

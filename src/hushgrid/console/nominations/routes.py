@@ -11,6 +11,7 @@ from pydantic import Field
 
 from hushgrid.console.board import Board
 from hushgrid.console.controls import (
+    Filed,
     Intervals,
     NewPeriods,
     Number,
@@ -24,7 +25,7 @@ from hushgrid.console.nominations.sheet import rows_of
 from hushgrid.console.replies import refusals
 from hushgrid.console.views import View
 from hushgrid.market.controls import Posted, terms_in_force
-from hushgrid.market.posts import Post
+from hushgrid.market.posts import Period, Post
 from hushgrid.market.shaping import USUAL_DEVIATION_PRICE, Nomination
 from hushgrid.market.units import MAX_AGENT_KW, MAX_PRICE
 from hushgrid.protocol.record import Record
@@ -76,9 +77,9 @@ def routes(board: Board) -> APIRouter:
     async def filed(
         request: Request, response: Response, edit: Callable[[Posted, Record | None], Post | None]
     ) -> Nominations:
-        posted, _, is_at_auditor = await writer.post(request, edit)
-        response.status_code = 200 if is_at_auditor else 202
-        return _listed(board, posted)
+        made = await writer.post(request, edit)
+        response.status_code = 200 if made.is_at_auditor else 202
+        return _listed(board, from_the_gate_reached(made))
 
     @router.get("", responses=refusals(409, 424))
     async def nominations() -> Nominations:
@@ -138,7 +139,7 @@ def routes(board: Board) -> APIRouter:
                 board.next_gate(head),
                 max((each.end for each in (*posted.nominations, *marked)), default=0),
             )
-            return _post((Nomination(first, end, None),), head) if end > first else None
+            return _post((Nomination(first, end, None),), first, head) if end > first else None
 
         return await filed(request, response, edit)
 
@@ -177,20 +178,41 @@ def post_of(board: Board, nominations: list[Nomination], posted: Posted, head: R
     if len(kept) + len(to_come) > _MOST_WAITING:
         raise OverflowError(f"At most {_MOST_WAITING} nominations can wait for their gates")
     if (
-        (running := posted.nomination(first))
+        (running := _standing(posted, first, head).nomination(first))
         and running.first < first
         and replace(running, first=first) == to_come[0]
     ):
         del to_come[0]
-    return _post(tuple(to_come), head) if to_come else None
+    return _post(tuple(to_come), first, head) if to_come else None
 
 
-def _post(nominations: tuple[Nomination, ...], head: Record | None) -> Post:
-    return Post(nominations=nominations, next_interval=head.interval + 1 if head else 0)
+def from_the_gate_reached(filed: Filed) -> Posted:
+    """Returns what is in force, without the intervals whose gates closed before they had this post."""
+    if (post := filed.post) is None:
+        return filed.posted
+
+    def cut(periods: tuple[Period, ...], own: tuple[Period, ...]) -> tuple[Period, ...]:
+        first = filed.first_reached
+        kept = (each for each in periods if each not in own or each.end > first)
+        return tuple(replace(each, first=max(each.first, first)) if each in own else each for each in kept)
+
+    posted = filed.posted
+    return replace(
+        posted, nominations=cut(posted.nominations, post.nominations), plan=cut(posted.plan, post.plan)
+    )
+
+
+def _post(nominations: tuple[Nomination, ...], first: int, head: Record | None) -> Post:
+    return Post(nominations=nominations, next_interval=head.interval + 1 if head else 0, first_gate=first)
+
+
+def _standing(posted: Posted, first: int, head: Record | None) -> Posted:
+    return posted.nominated_at(first, head.nomination_mark if head else None)
 
 
 def _listed(board: Board, posted: Posted) -> Nominations:
-    first, gate_at = board.next_gate(board.records.recent.head), board.timetable.gate_at
+    head, gate_at = board.records.recent.head, board.timetable.gate_at
+    first = board.next_gate(head)
     periods = [
         NominatedPeriod(
             first_interval=each.first,
@@ -201,7 +223,7 @@ def _listed(board: Board, posted: Posted) -> Nominations:
             up_price=each.up_price,
             down_price=each.down_price,
         )
-        for each in posted.nominations
+        for each in _standing(posted, first, head).nominations
         if each.end > first
     ]
     return Nominations(periods=periods, pending=any(post.nominations for post in board.posts.pending()))

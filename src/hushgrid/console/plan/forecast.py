@@ -11,7 +11,7 @@ import numpy as np
 from numpy.lib.stride_tricks import sliding_window_view
 
 from hushgrid.market.events import SHED_MARGIN
-from hushgrid.market.units import Floats
+from hushgrid.market.units import Floats, Index
 
 SLOTS = 48
 """Half hours in a day."""
@@ -27,14 +27,17 @@ _MISS_THAT_LASTS = 0.5
 
 
 class Fit:
-    def __init__(self, import_kw: Floats, prices: Floats) -> None:
-        """Both are by half hour, past and to come, with NaN where unknown. Some of each must be known."""
-        self._slots = np.arange(len(prices)) % SLOTS
+    def __init__(self, import_kw: Floats, prices: Floats, shifts: Index | int = 0) -> None:
+        """All are by half hour, past and to come, with NaN where unknown. Some of each must be known.
+
+        `shifts` says by how many half hours the clocks had been put forward.
+        """
+        self._slots = (np.arange(len(prices)) + shifts) % SLOTS
         known = np.flatnonzero(~np.isnan(import_kw))
         self._prices = np.where(np.isnan(prices), self._usual(prices, ~np.isnan(prices)), prices)
         weights = np.zeros(len(prices))
         weights[known] = 0.5 ** ((known[-1] - known) / SLOTS / _HALF_LIFE_DAYS)
-        features = _features(self._prices)
+        features = _features(self._prices, self._slots)
         self._usual_kw = self._usual(import_kw, weights)
         self._usual_features = np.column_stack([self._usual(each, weights) for each in features.T])
         unusual, unusual_kw = (features - self._usual_features)[known], (import_kw - self._usual_kw)[known]
@@ -46,10 +49,16 @@ class Fit:
         self._shift_kw = _MISS_THAT_LASTS * misses_kw[-SLOTS:].mean()
         self._past_kw = import_kw
 
+    @property
+    def usual_kw(self) -> Floats:
+        """Returns the import of every half hour at the usual prices."""
+        found: Floats = self._usual_kw + self._shift_kw
+        return found
+
     def import_kw(self, premium: Floats | float = 0.0) -> Floats:
         """Returns it for every half hour, at prices that are higher by `premium`."""
-        unusual_kw = (_features(self._prices + premium) - self._usual_features) @ self._slopes
-        found: Floats = np.minimum(self._usual_kw + self._shift_kw + unusual_kw, np.nanmax(self._past_kw))
+        unusual_kw = (_features(self._prices + premium, self._slots) - self._usual_features) @ self._slopes
+        found: Floats = np.minimum(self.usual_kw + unusual_kw, np.nanmax(self._past_kw))
         return found
 
     def could_shed_kw(self, planned_kw: Sequence[float] | Floats, premium: float) -> float:
@@ -67,7 +76,10 @@ class Fit:
 
         Only differences between days show that. What the fleet does every day is missed, so this is too low.
         """
-        prices, moved_kw = self._prices[-count:], (_features(self._prices) @ self._slopes)[-count:]
+        prices, moved_kw = (
+            self._prices[-count:],
+            (_features(self._prices, self._slots) @ self._slopes)[-count:],
+        )
         return float(np.mean((prices.mean() - prices) * moved_kw)) / 1000
 
     def _usual(self, values: Floats, weights: np.ndarray) -> Floats:
@@ -79,7 +91,7 @@ class Fit:
         return usual
 
 
-def _features(prices: Floats) -> Floats:
+def _features(prices: Floats, slots: Index) -> Floats:
     """Each says how dear a half hour is against some neighbours. The first and last days repeat."""
     padded = np.concatenate([np.resize(prices, SLOTS), prices, np.resize(prices[-SLOTS:], SLOTS)])
 
@@ -95,5 +107,5 @@ def _features(prices: Floats) -> Floats:
             for softness in _SOFTNESS
         ]
     )
-    turn = np.arange(len(prices))[:, None] * 2 * np.pi / SLOTS
+    turn = slots[:, None] * 2 * np.pi / SLOTS
     return np.hstack([dearness, dearness * np.sin(turn), dearness * np.cos(turn)])

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Sequence
+from itertools import groupby
 from typing import NamedTuple
 
 import numpy as np
@@ -13,6 +14,7 @@ from hushgrid.console.metered import Metered
 from hushgrid.console.plan.forecast import HISTORY_DAYS, Fit
 from hushgrid.console.records import Recent
 from hushgrid.market.controls import Posted, Span, terms_in_force
+from hushgrid.market.event_rules import EventRules
 from hushgrid.market.events import HALF_HOUR, Shed
 from hushgrid.market.outlook import DAY
 from hushgrid.market.shaping import Planned
@@ -38,34 +40,58 @@ def fixed_between(posted: Posted, first: int, end: int) -> list[Planned]:
 
 
 def draft(board: Board, recent: Recent, posted: Posted, first: int, end: int) -> Draft:
-    """Returns the half hours from interval `first` until they cover `end`. It blocks."""
-    count = math.ceil((end - first) / HALF_HOUR)
+    """Returns the half hours from interval `first` up to `end`. It blocks.
+
+    One is cut short at `end`, and wherever a fixed one overlaps it.
+    """
+    starts = range(first, end, HALF_HOUR)
+    count, stop = len(starts), first + len(starts) * HALF_HOUR
     rows = board.meter_book.between(recent, recent.end - HISTORY_DAYS * DAY, recent.end)
-    import_kw, prices = by_half_hour(rows, posted.wholesale, first + count * HALF_HOUR)
+    import_kw, prices = by_half_hour(rows, posted.wholesale, stop)
     if not (known := int((~np.isnan(import_kw)).sum())):
         raise NoReadings
-    fit = Fit(import_kw, prices)
+    fit = fit_of(import_kw, prices, stop, board.event_rules)
     terms = terms_in_force(connection(board).terms, controls_to_come(board, posted, recent.head))
-    foretold_kw = fit.import_kw()[-count:].clip(-terms.export_limit_kw, terms.target_kw).round().tolist()
-    fixed = {each.first: each for each in posted.plan}
-    starts = range(first, end, HALF_HOUR)
-    periods = [
-        fixed.get(at) or Planned(at, at + HALF_HOUR, kw) for at, kw in zip(starts, foretold_kw, strict=True)
-    ]
+    # The market resists a move beyond these, but what the meter usually reads is not such a move.
+    least_kw = np.minimum(-terms.export_limit_kw, fit.usual_kw)
+    foretold_kw = fit.import_kw().clip(least_kw, np.maximum(terms.target_kw, fit.usual_kw))[-count:].round()
+    foretold = [Planned(at, at + HALF_HOUR, kw) for at, kw in zip(starts, foretold_kw.tolist(), strict=True)]
+    fixed, periods = fixed_between(posted, first, end), []
+    for period, group in groupby(range(first, end), _by_interval([*foretold, *fixed]).__getitem__):
+        own = [*group]
+        periods.append(period if period in fixed else Planned(own[0], own[-1] + 1, period.import_kw))
     return Draft(periods, known * HALF_HOUR / DAY, int(np.isnan(prices[-count:]).sum()), fit)
+
+
+def fit_of(import_kw: Floats, prices: Floats, end: int, rules: EventRules) -> Fit:
+    """Returns the fit of the half hours up to that interval, with times of day by the board's clocks."""
+    starts = range(end - HALF_HOUR * len(prices), end, HALF_HOUR)
+    return Fit(import_kw, prices, np.array([round(rules.clock_shift(at, end) / HALF_HOUR) for at in starts]))
+
+
+def half_hours_kw(periods: Sequence[Planned], first: int, end: int) -> list[float]:
+    """Returns the plan by half hours from interval `first`. One that spans two periods has the lower."""
+    planned = _by_interval(periods)
+    spans = (range(start, min(start + HALF_HOUR, end)) for start in range(first, end, HALF_HOUR))
+    return [min(planned[at].import_kw for at in span) for span in spans]
 
 
 def shed_of(posted: Posted, first: int, end: int, shed_kw: float) -> Shed:
     """Raises `ValueError` unless the fixed plan covers those intervals, and imports that much in each."""
     fixed = fixed_between(posted, first, end)
-    starts = [each.first for each in fixed]
-    if not fixed or starts != [*range(starts[0], end, HALF_HOUR)] or starts[0] > first:
+    if not _by_interval(fixed).keys() >= set(range(first, end)):
         raise ValueError(
             "no fixed plan covers those hours, so there is nothing to shed against. Fix it first"
         )
-    if (least_kw := min(each.import_kw for each in fixed)) < shed_kw:
-        raise ValueError(f"the plan imports only {least_kw:,.0f} kW in one of those half hours")
-    return Shed(first, end, shed_kw, starts[0], tuple(round(each.import_kw) for each in fixed))
+    planned_kw = half_hours_kw(fixed, fixed[0].first, end)
+    if min(planned_kw) < shed_kw:
+        raise ValueError(f"the plan imports only {min(planned_kw):,.0f} kW in one of those half hours")
+    return Shed(first, end, shed_kw, fixed[0].first, tuple(map(round, planned_kw)))
+
+
+def _by_interval(periods: Sequence[Planned]) -> dict[int, Planned]:
+    """Where two overlap, the later in the list wins."""
+    return {at: each for each in periods for at in range(each.first, each.end)}
 
 
 def by_half_hour(rows: Sequence[Metered], posted: Sequence[Span], end: int) -> tuple[Floats, Floats]:

@@ -4,6 +4,7 @@ import io
 import math
 import re
 from datetime import date, timedelta
+from functools import partial
 from statistics import fmean
 from typing import Annotated, Literal
 
@@ -13,13 +14,13 @@ from pydantic import AwareDatetime, BeforeValidator, Field
 
 from hushgrid.console.api import Archive
 from hushgrid.console.board import Board
-from hushgrid.console.controls import Body, Writer, connection, current_posts
+from hushgrid.console.controls import Body, Filed, Writer, connection, controls_to_come, current_posts
 from hushgrid.console.days import Date
-from hushgrid.console.nominations.routes import Premium, post_of
-from hushgrid.console.plan.planner import Draft, NoReadings, draft, fixed_between
+from hushgrid.console.nominations.routes import Premium, from_the_gate_reached, post_of
+from hushgrid.console.plan.planner import Draft, NoReadings, draft, fixed_between, half_hours_kw
 from hushgrid.console.replies import bodies, refusals
 from hushgrid.console.views import View
-from hushgrid.market.controls import Posted
+from hushgrid.market.controls import Posted, terms_in_force
 from hushgrid.market.events import HALF_HOUR, MOST_HOURS
 from hushgrid.market.outlook import DAY, HOUR
 from hushgrid.market.posts import Post
@@ -76,17 +77,23 @@ class Offer(View):
     """An event can shed only against a plan that is."""
 
 
+class _Overtaken(HTTPException):
+    def __init__(self) -> None:
+        super().__init__(409, "Prices or a plan were posted while this was drafted, so send it again.")
+
+
 def routes(board: Board, archive: Archive) -> APIRouter:
     router = APIRouter(prefix="/api/plan")
     writer = Writer(board)
 
-    async def drafted(first: int, end: int) -> tuple[Draft, Posted]:
+    async def drafted(span: date | tuple[int, int]) -> tuple[Draft, Posted]:
         posted, recent = await current_posts(board), board.current()
+        first, end = _yet_to_start(board, span, posted) if isinstance(span, date) else span
         return await archive.read(lambda: draft(board, recent, posted, first, end)), posted
 
     async def plan_of(name: DayName) -> Plan:
         day = _date_of(board, name)
-        return _view(board, day, *await drafted(*_yet_to_start(board, day)))
+        return _view(board, day, *await drafted(day))
 
     @router.get("", responses=refusals(409, 424, 429))
     async def plan(day: DayName = "tomorrow") -> Plan:
@@ -115,20 +122,16 @@ def routes(board: Board, archive: Archive) -> APIRouter:
     async def fix_plan(body: NewPlan, request: Request, response: Response) -> Plan:
         """Fixes a day's plan as the baseline of events. Half hours that have been fixed stay as they are."""
         day = _date_of(board, body.day)
-        made, _ = await drafted(*_yet_to_start(board, day))
 
-        def edit(posted: Posted, head: Record | None) -> Post | None:
-            fixed, first = {each.first: each for each in posted.plan}, board.next_gate(head)
-            periods = [fixed.get(each.first, each) for each in made.periods if each.first >= first]
-            post = Post(next_interval=head.interval + 1 if head else 0)
-            if body.nominate:
-                prices = body.up_price, body.down_price
-                nominations = [Nomination(each.first, each.end, each.import_kw, *prices) for each in periods]
-                post = post_of(board, nominations, posted, head) or post
-            post = replace(post, plan=tuple(each for each in periods if each.first not in fixed))
-            return post if post.plan or post.nominations else None
+        async def draft_and_post() -> tuple[Draft, Filed]:
+            made, basis = await drafted(day)
+            return made, await writer.post(request, partial(_post_of, board, body, made, basis))
 
-        posted, _, is_at_auditor = await writer.post(request, edit)
+        try:
+            made, filed = await draft_and_post()
+        except _Overtaken:
+            made, filed = await draft_and_post()
+        posted, is_at_auditor = from_the_gate_reached(filed), filed.is_at_auditor
         response.status_code = 200 if is_at_auditor else 202
         periods = fixed_between(posted, made.periods[0].first, made.periods[-1].end)
         return _view(board, day, made._replace(periods=periods), posted)
@@ -137,7 +140,7 @@ def routes(board: Board, archive: Archive) -> APIRouter:
     async def offer(starts_at: TimeInQuery, ends_at: TimeInQuery) -> Offer:
         """What an event could shed in those hours."""
         today, rules = _date_of(board, "today"), board.event_rules
-        first, end = (rules.interval_from(at.timestamp()) for at in (starts_at, ends_at))
+        first, end = (rules.gate_from(at.timestamp()) for at in (starts_at, ends_at))
         if rules.programme is None:
             raise HTTPException(409, "The board has signed no programme of events.")
         latest = rules.interval_from(rules.calendar.start_of(today + timedelta(_MOST_DAYS_AHEAD + 1)))
@@ -146,8 +149,9 @@ def routes(board: Board, archive: Archive) -> APIRouter:
         if not 0 < end - first <= MOST_HOURS * HOUR:
             raise HTTPException(400, f"ends_at: give a time up to {MOST_HOURS} hours after the start.")
         midnight = rules.interval_from(rules.calendar.start_of(rules.calendar.day_of(rules.time_of(first))))
-        made, posted = await drafted(first - (first - midnight) % HALF_HOUR, end)
-        planned_kw = [each.import_kw for each in made.periods]
+        first -= (first - midnight) % HALF_HOUR
+        made, posted = await drafted((first, end))
+        planned_kw = half_hours_kw(made.periods, first, end)
         return Offer(
             shed_kw=math.floor(made.fit.could_shed_kw(planned_kw, rules.programme.premium)),
             planned_kw=fmean(planned_kw),
@@ -155,6 +159,26 @@ def routes(board: Board, archive: Archive) -> APIRouter:
         )
 
     return router
+
+
+def _post_of(
+    board: Board, body: NewPlan, made: Draft, basis: Posted, posted: Posted, head: Record | None
+) -> Post | None:
+    """`basis` is what had been posted when the draft was `made`."""
+    if (posted.wholesale, posted.plan) != (basis.wholesale, basis.plan):
+        raise _Overtaken
+    periods = [each for each in made.periods if each.first >= board.next_gate(head)]
+    post = Post(next_interval=head.interval + 1 if head else 0)
+    if body.nominate:
+        terms = terms_in_force(connection(board).terms, controls_to_come(board, posted, head))
+        within_kw = (min(max(each.import_kw, -terms.export_limit_kw), terms.limit_kw) for each in periods)
+        nominations = [
+            Nomination(each.first, each.end, kw, body.up_price, body.down_price)
+            for each, kw in zip(periods, within_kw, strict=True)
+        ]
+        post = post_of(board, nominations, posted, head) or post
+    post = replace(post, plan=tuple(each for each in periods if each not in posted.plan))
+    return post if post.plan or post.nominations else None
 
 
 def _date_of(board: Board, name: DayName) -> date:
@@ -168,14 +192,17 @@ def _date_of(board: Board, name: DayName) -> date:
     return day
 
 
-def _yet_to_start(board: Board, day: date) -> tuple[int, int]:
+def _yet_to_start(board: Board, day: date, posted: Posted) -> tuple[int, int]:
     """Returns the first interval of the day's next half hour, and the first after its last."""
     rules = board.event_rules
     first, end = (rules.interval_from(rules.calendar.start_of(each)) for each in (day, day + timedelta(1)))
+    has_several_plans = end - first > _LONGEST_DAY  # as it has with a short period
     first += HALF_HOUR * max(0, math.ceil((board.next_gate(board.records.recent.head) - first) / HALF_HOUR))
     if first >= end:
         raise HTTPException(409, f"The last half hour of {day} has begun.")
-    fixed = fixed_between(board.posted, first, end)  # with a short period, a day has several plans
+    if not has_several_plans:
+        return first, end
+    fixed = fixed_between(posted, first, end)
     return first, fixed[-1].end if fixed and fixed[0].first == first else min(end, first + _LONGEST_DAY)
 
 
