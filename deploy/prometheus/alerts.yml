@@ -14,6 +14,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: An interval's deadline has passed without any record.
+      - alert: HushgridNoPriceYet
+        expr: max by (job) (hushgrid_problem{code="no_price_yet"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Too few homes are connected for the present interval to get a price.
+      - alert: HushgridLowShare
+        expr: max by (job) (hushgrid_problem{code="low_share"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: For lack of homes, the market runs on the low share, or has nearly used it up. The console says how much is left.
+      - alert: HushgridShareLowered
+        expr: max by (job) (hushgrid_problem{code="share_lowered"}) == 1
+        labels: {severity: warning}
+        annotations:
+          summary: The board has lowered the least share of homes for a while.
       - alert: HushgridOverLimit
         expr: max by (job) (hushgrid_problem{code="over_limit"}) == 1
         labels: {severity: critical}
@@ -107,6 +122,17 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: A scheduled generator has not confirmed its setpoint, or the schedule does not balance. The console says which.
+      - alert: HushgridGeneratorLost
+        expr: max by (job) (hushgrid_problem{code="generator_lost"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: A generator that has not been taken out is missing from the market. The console says which.
+      - alert: HushgridHomesNotActing
+        expr: max by (job) (hushgrid_problem{code="homes_not_acting"}) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: Over 5% of homes do not confirm their setpoints.
       - alert: HushgridDevicesDisagree
         expr: max by (job, code) (hushgrid_problem{code="record_refused"}) == 1
         labels: {severity: critical}

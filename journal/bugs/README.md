@@ -655,6 +655,11 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [CO3](CO3-a-cut-off-console-denies-posts.md) | a console that was cut off from etcd denied confirmed posts, with 200 | fixed |
 | [CO6](CO6-health-goes-back-to-fresh.md) | `/api/health` went back to `fresh` as an outage ended | fixed |
 | [OP5](OP5-a-restore-revives-a-schedule.md) | a restore brought a withdrawn schedule back into force | fixed |
+| [PR5](PR5-a-relief-shows-one-home.md) | while a fleet was rolled out, a relief showed one home in the ledger | fixed |
+| [PR3](PR3-a-substations-bounds.md) | a substation's bounds were checked only as its file was signed | fixed |
+| [PR1](PR1-a-cancelled-event-names-paused-homes.md) | an event that was cancelled before it began named every paused home | fixed |
+| [PR2](PR2-a-viewer-is-told-who-is-away.md) | a viewer was told which homes were away | fixed |
+| [RP12](RP12-a-lost-generator-fires-no-alert.md) | a lost generator fired no alert | fixed |
 | [N1026](N1026-a-switch-with-an-old-leader.md) | a switch of protocol was signed while the leader could not speak it | fixed |
 | [N1051](N1051-a-revoked-coordinator-that-was-down.md) | a revoked coordinator that was down got stale records signed | fixed |
 | [N1300](N1300-a-ven-beside-an-older-auditor.md) | a coordinator with a VEN got no record from an auditor of 0.3.0 | fixed |

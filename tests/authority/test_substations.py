@@ -68,3 +68,10 @@ def test_they_stand_as_the_fleet_grows_into_more_cells_until_another_file_replac
     assert signed(board) == ([*HOMES], {7: 5})
     assert "No home has a substation" in sign(board, "")[1]
     assert signed(board) == ([], {})
+
+
+def test_the_board_is_told_when_a_later_change_puts_a_substation_out_of_bounds(board):
+    sign(board, rows_of(*HOMES))
+    assert "substation 7 has 4 homes, and needs 5" in hushgrid("enroll", board.grid, "retire", 4)[1]
+    with opened(board.grid) as deployment:
+        assert layout_of(deployment.register.directory).barred.keys() == {7}

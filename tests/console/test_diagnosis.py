@@ -1,5 +1,6 @@
 """The console says what is wrong, and does not pretend to know what it can't."""
 
+import re
 import sqlite3
 import time
 from contextlib import closing
@@ -380,3 +381,16 @@ def test_revoking_a_host_is_advised_only_for_an_offence(site: Site, complaint, i
     site.report(listed=[HostHealth(3, 1, "up", complaint)])
     assert problems(site, board) == ["hosts_misbehaving"]
     assert ("revoke" in board.health.problems[0].action) == is_an_offence
+
+
+def test_a_viewer_gets_the_words_only_of_problems_that_are_known_to_name_no_home(site) -> None:
+    site.commit()
+    site.report(problem="it waits for hosts 772, 773", directory_conflict="host 772 has two keys")
+    board = site.board()
+    operator, viewer = site.client(board), site.client(board, "viewer")
+    for route in "health", "alarms":
+        assert "hosts 772, 773" in operator.get(f"/api/{route}").text
+        problems = viewer.get(f"/api/{route}").text
+        assert "coordinator_blocked" in problems and not re.search(r"hosts? 772", problems)
+        site.report()
+        site.refresh(board)

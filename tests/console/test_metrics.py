@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
+from hushgrid.console.problems.advice import ADVICE
 from tests.console.support import Site
 
 RULES = Path(__file__).parents[2] / "deploy" / "prometheus"
@@ -56,3 +57,19 @@ def test_what_a_follower_does_not_know_is_absent(site: Site) -> None:
 def test_the_alert_rules_fire_when_they_should() -> None:
     promtool("check", "config", "--syntax-only", "prometheus.yml")
     promtool("test", "rules", "alerts_test.yml")
+
+
+def test_every_problem_has_an_alert_unless_a_metric_of_its_own_does_or_it_is_only_advice() -> None:
+    rules = (RULES / "alerts.yml").read_text()
+    by_their_own_metric = {
+        "participation_low": "hushgrid_homes_left_out",
+        "auditor_replica": "hushgrid_auditor_replicas",
+        "broker_down": "hushgrid_broker_up",
+        "broker_cut_off": "hushgrid_broker_up",
+        "concentrator_down": "hushgrid_concentrators",
+        "hosts_gone": "hushgrid_hosts{",
+        "hosts_slow": "hushgrid_hosts{",
+    }
+    alerted = {*"|".join(re.findall(r'code=~?"(.*?)"', rules)).split("|")}
+    alerted |= {code for code, metric in by_their_own_metric.items() if metric in rules}
+    assert {*ADVICE} - alerted == {"ledger_key_shared", "gossip_unused"}

@@ -4,7 +4,7 @@ import dataclasses
 
 import pytest
 
-from hushgrid.console import board
+from hushgrid.console import board, reliefs
 from hushgrid.market.reliefs import Relief
 from tests.console.posting import alarms
 from tests.console.support import Site
@@ -18,6 +18,7 @@ def site(event_site, monkeypatch):
     monkeypatch.setattr(
         board, "layout_of", lambda each: dataclasses.replace(layout_of(each), substations={3: 1000, 4: 1000})
     )
+    monkeypatch.setattr(reliefs, "agents_behind", lambda _, number: [*range(100, 500)])
     return event_site
 
 
@@ -104,3 +105,26 @@ def test_an_alarm_is_raised_for_a_silent_meter_and_for_a_limit_not_met_in_three_
     said = [clear(site, kw) and alarms(site).get("relief_failing") for kw in (None, None, 990, 990, 990, 915)]
     silent, over = "gave no reading in interval 1.", "is 90.0 kW over its limit of 900.0 kW."
     assert said == [None, f"Substation 3 {silent}", None, None, f"Substation 3 {over}", None]
+
+
+@pytest.mark.parametrize(
+    ("agents", "said"),
+    [(range(100, 4999), "4,899 of the 4,900 homes that take part"), (range(100), "Only 0")],
+)
+def test_the_bounds_must_hold_for_the_homes_that_really_take_part(site, monkeypatch, agents, said):
+    monkeypatch.setattr(reliefs, "agents_behind", lambda *_: [*agents])
+    reply = call(site)
+    assert reply.status_code == 409 and said in reply.text and not site.posted().orders
+
+
+def test_a_viewer_gets_no_reading_more_exactly_than_the_records_show_it(site, monkeypatch):
+    layout_of = board.layout_of
+    monkeypatch.setattr(board, "layout_of", lambda each: dataclasses.replace(layout_of(each), homes=5000))
+    call(site)
+    meter = site.client(site.board(), "meter")
+    for path in f"{METER}/3", "/api/meter":
+        meter.post(path, json={"import_kw": 1503.217}).raise_for_status()
+    for role, shown_kw in ("operator", 1503.217), ("viewer", 1500):
+        client = site.client(site.board(), role)
+        assert client.get(PATH).json()["reliefs"][0]["metered_kw"] == shown_kw
+        assert client.get("/api/controls").json()["metered_kw"] == shown_kw

@@ -156,7 +156,7 @@ class Board:
     @property
     def event_rules(self) -> EventRules:
         charter = self._directory().charter
-        return EventRules(charter.programme, self.timetable, charter.calendar)
+        return EventRules(charter.programme, self.timetable, charter.calendar, barred=self.layout.barred)
 
     def next_gate(self, head: Record | None) -> int:
         """Returns the first interval that a post can still reach. One that is being cleared is too late."""

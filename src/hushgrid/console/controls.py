@@ -32,6 +32,8 @@ from hushgrid.console.views import (
     GridTerms,
     View,
 )
+from hushgrid.fleet.fleet import PRIVATE_HOMES
+from hushgrid.market.connection import coarse_kw
 from hushgrid.market.controls import (
     BETWEEN_POSTS_S,
     REFUSED,
@@ -359,9 +361,17 @@ def _date_of_gate(interval: int, timetable: Timetable) -> datetime | None:
 
 def _add_controls(router: APIRouter, board: Board, writer: Writer) -> None:
     @router.get("/controls", responses=refusals(424))
-    async def controls() -> ControlsState:
-        """What the next gate will be cleared with, and the latest changes."""
-        return controls_state(board, await current_posts(board))
+    async def controls(request: Request) -> ControlsState:
+        """What the next gate will be cleared with, and the latest changes.
+
+        In a private fleet, a viewer gets the reading as coarsely as the next record will show it.
+        """
+        state, head = controls_state(board, await current_posts(board)), board.records.recent.head
+        is_exact = request.state.token.role == "operator" or board.layout.homes < PRIVATE_HOMES
+        if is_exact or state.metered_kw is None:
+            return state
+        net_kw = (head.net_kw if head else None) or 0.0
+        return state.model_copy(update={"metered_kw": net_kw + coarse_kw(state.metered_kw - net_kw)})
 
     @router.post("/controls/terms", status_code=202, responses=refusals(409, 424, 429))
     async def change_terms(body: NewTerms, request: Request) -> ControlsState:

@@ -11,6 +11,8 @@ from hushgrid.console.records import Recent
 from hushgrid.console.report import Report
 from hushgrid.fleet.directory import Directory
 from hushgrid.fleet.directory.roll import Roll
+from hushgrid.fleet.fleet import homes_by_substation
+from hushgrid.market.reliefs import barred
 from hushgrid.market.units import among
 
 _GONE = "is not connected"
@@ -26,6 +28,9 @@ class Layout:
     currency: str = ""
     substations: dict[int, int] = field(default_factory=dict)
     """How many homes each has."""
+    barred: dict[int, str] = field(default_factory=dict)
+    """Those that can't be relieved, each with the reason."""
+    homes: int = 0
 
 
 @lru_cache(maxsize=1)
@@ -34,13 +39,17 @@ def layout_of(directory: Directory) -> Layout:
     for roll in (cell.roll for cell in directory.cells.values() if cell.generators):
         agents, places = roll.agents[roll.generator], roll.host[roll.generator]
         hosts |= zip(agents.tolist(), roll.hosts[places].tolist(), strict=True)
-    charter, homes = directory.charter, Counter[int]()
+    charter, behind, homes = directory.charter, Counter[int](), 0
     for roll in (cell.roll for cell in directory.cells.values()):
-        if roll.substation is not None:
-            homes.update(roll.substation[roll.active & (roll.substation > 0)].tolist())
-    return Layout(
-        hosts, charter.price_cap - charter.price_floor, charter.currency, dict(sorted(homes.items()))
-    )
+        behind.update(homes_by_substation(roll.substation, are_homes := roll.active & ~roll.generator))
+        homes += int(are_homes.sum())
+    price_range, reasons = charter.price_cap - charter.price_floor, barred(behind, charter.min_homes, homes)
+    return Layout(hosts, price_range, charter.currency, dict(sorted(behind.items())), reasons, homes)
+
+
+def agents_behind(directory: Directory, substation: int) -> list[int]:
+    rolls = (cell.roll for cell in directory.cells.values() if cell.roll.substation is not None)
+    return [agent for roll in rolls for agent in roll.agents[roll.substation == substation].tolist()]
 
 
 def missing_hosts(cell: int, roll: Roll, recent: Recent, report: Report | None) -> list[MissingHost]:

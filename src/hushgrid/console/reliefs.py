@@ -2,6 +2,7 @@
 
 from typing import Annotated, Literal
 
+import numpy as np
 from fastapi import APIRouter, HTTPException, Path, Request
 from pydantic import AwareDatetime, Field
 
@@ -16,13 +17,25 @@ from hushgrid.console.controls import (
     current_posts,
     reading_of,
 )
+from hushgrid.console.layout import agents_behind
 from hushgrid.console.replies import refusals
 from hushgrid.console.views import View
 from hushgrid.market.controls import Order, Posted
 from hushgrid.market.posts import Post
-from hushgrid.market.reliefs import Relief, ReliefCall, Reliefs, next_of
+from hushgrid.market.reliefs import (
+    HOMES_FOR_EACH_FIXED,
+    Relief,
+    ReliefCall,
+    Reliefs,
+    next_of,
+    to_three_digits,
+)
 from hushgrid.market.units import MAX_AGENT_KW
+from hushgrid.protocol.agent_lists import are_in
 from hushgrid.protocol.record import Record
+
+_SURE_TO_RUN = 0.75
+"""The share of the homes that have run which the fullest record of a day is sure to have."""
 
 
 class NewRelief(Body):
@@ -66,11 +79,18 @@ def routes(board: Board) -> APIRouter:
     writer = Writer(board)
 
     @router.get("/reliefs", responses=refusals(424))
-    async def reliefs() -> ReliefList:
-        """The substations, and their reliefs."""
-        return _list(board, await current_posts(board))
+    async def reliefs(request: Request) -> ReliefList:
+        """The substations, and their reliefs. A viewer gets a reading to three digits, as records have it."""
+        found = _list(board, await current_posts(board))
+        if request.state.token.role == "operator":
+            return found
+        shown = [
+            each.model_copy(update={"metered_kw": each.metered_kw and to_three_digits(each.metered_kw)})
+            for each in found.reliefs
+        ]
+        return found.model_copy(update={"reliefs": shown})
 
-    @router.post("/reliefs", status_code=202, responses=refusals(404, 424, 429))
+    @router.post("/reliefs", status_code=202, responses=refusals(404, 409, 424, 429))
     async def call_relief(body: NewRelief, request: Request) -> ReliefList:
         """Calls a relief. For the hours of one that has been called, this sets its limit anew."""
         homes, head = _homes_of(board, body.substation), board.current().head
@@ -81,6 +101,9 @@ def routes(board: Board) -> APIRouter:
             is_meant = (standing.substation, standing.end) == (body.substation, end)
             first = min(first, standing.first) if is_meant else first
         call = ReliefCall(body.substation, homes, first, end, body.limit_kw)
+        listed = _to_come(board, await current_posts(board), head)
+        if all(each.identity[:3] != (body.substation, first, end) for each in listed):
+            _check_the_crowd(board, body.substation)
         return _list(
             board, await writer.order(request, Order(request.state.token.name, UNDATED, relief=call))
         )
@@ -122,6 +145,28 @@ def _homes_of(board: Board, substation: int) -> int:
     if substation not in board.layout.substations:
         raise HTTPException(404, f"The board has signed no homes for substation {substation}.")
     return board.layout.substations[substation]
+
+
+def _check_the_crowd(board: Board, substation: int) -> None:
+    """Enrolled homes may never have run. So the bounds must also hold for those of a recent record.
+
+    That is the day's fullest, and a few of them may be missing from it.
+    """
+    if substation in board.layout.barred:
+        return  # the order is refused for that
+    fullest = max(board.records.recent.records, key=lambda each: each.homes or 0, default=None)
+    if fullest is None or not fullest.homes or fullest.lists is None:
+        raise HTTPException(409, "No home has taken part in the last day, so none can be relieved.")
+    directory = board.directory()
+    own = int(
+        are_in(fullest.lists.participants, np.array(agents_behind(directory, substation), np.int32)).sum()
+    )
+    if own < _SURE_TO_RUN * directory.charter.min_homes:
+        why = f"it needs {directory.charter.min_homes:,} to hide each other at its meter"
+        raise HTTPException(409, f"Only {own:,} homes of substation {substation} take part, and {why}.")
+    if _SURE_TO_RUN * HOMES_FOR_EACH_FIXED * own > fullest.homes:
+        share = f"{own:,} of the {fullest.homes:,} homes that take part"
+        raise HTTPException(409, f"Substation {substation} has {share}, and may have a tenth at most.")
 
 
 def _to_come(board: Board, posted: Posted, head: Record | None) -> Reliefs:

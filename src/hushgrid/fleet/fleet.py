@@ -15,6 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from hushgrid.market.events import Programme
+from hushgrid.market.reliefs import barred
 from hushgrid.market.terms import NO_TERMS, HomeTerms
 from hushgrid.market.units import Flags, Floats, Index
 from hushgrid.system.calendar import Calendar
@@ -256,6 +257,15 @@ class Fleet:
         own = self.substation.take(np.searchsorted(self.agent_numbers, agent_numbers), mode="clip")
         return np.equal(own, substation)
 
+    @cached_property
+    def substation_homes(self) -> dict[int, int]:
+        return homes_by_substation(self.substation, self.homes)
+
+    @cached_property
+    def barred_substations(self) -> dict[int, str]:
+        """Returns those of a whole fleet that can't be relieved, each with the reason."""
+        return barred(self.substation_homes, self.min_homes, self.home_count)
+
     def terms_at(self, interval: int) -> HomeTerms:
         return next((each for each in reversed(self.terms) if each.first_interval <= interval), NO_TERMS)
 
@@ -316,6 +326,14 @@ class Fleet:
 def runs_of_ascending(numbers: Index) -> Index:
     is_first = np.diff(numbers, prepend=-2) != 1
     return np.column_stack([numbers[is_first], numbers[np.roll(is_first, -1)] + 1]).ravel()
+
+
+def homes_by_substation(substation: Index | None, homes: Flags) -> dict[int, int]:
+    """Both are by agent. Returns how many of those homes each substation has."""
+    if substation is None:
+        return {}
+    numbers, counts = np.unique(substation[homes & (substation > 0)], return_counts=True)
+    return dict(zip(numbers.tolist(), counts.tolist(), strict=True))
 
 
 def homes_needed(min_homes: int, share: float, homes: int) -> int:

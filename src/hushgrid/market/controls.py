@@ -41,6 +41,8 @@ MOST_CHANGES = 100
 """Between two gates."""
 REFUSED = "refused: "
 """Begins the `what` of a change that could not be made."""
+BY_THE_BOARD = "the board"
+"""It ends a relief whose substation is out of bounds. No token's name has a space."""
 _MOST_SPANS = 2000
 BETWEEN_POSTS_S = 0.001
 _MARK = b"HGP1"
@@ -401,8 +403,8 @@ class Posted(msgspec.Struct, frozen=True):
     ) -> Controls | None:
         """Returns those of that interval's record, which follows the one that has `recorded`."""
         due = [(first, order) for first, order in self.starts(recorded, interval) if first == interval]
-        ramped_down = [(interval, order) for order in _after_their_ramps(recorded, interval)]
-        return _applied(ramped_down[: MOST_CHANGES - len(due)] + due, recorded, configured, rules)[0]
+        forced = [(interval, order) for order in _forced(recorded, interval, rules)]
+        return _applied(forced[: MOST_CHANGES - len(due)] + due, recorded, configured, rules)[0]
 
     def controls_to_come(
         self, recorded: Controls | None, configured: Terms | None, interval: int, rules: EventRules
@@ -476,9 +478,15 @@ class Posted(msgspec.Struct, frozen=True):
         return AtGate(bid, controls, mark, lacks_its_price, nominated)
 
 
-def _after_their_ramps(recorded: Controls | None, interval: int) -> Iterator[Order]:
-    """Yields an order for each outage whose ramp is over. They are dated before every order that waits."""
+def _forced(recorded: Controls | None, interval: int, rules: EventRules) -> Iterator[Order]:
+    """Yields an order for each relief that may not go on, and for each outage whose ramp is over.
+
+    They are dated before every order that waits.
+    """
     at = recorded.changes[-1].at if recorded else 0.0
+    for relief in reliefs.must_end(recorded.reliefs if recorded else (), interval, rules):
+        at = math.nextafter(at, math.inf)
+        yield Order(BY_THE_BOARD, at, end_relief=relief.first)
     for outage in recorded.outages if recorded else ():
         if outage.out_from <= interval:
             at = math.nextafter(at, math.inf)

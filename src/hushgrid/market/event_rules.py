@@ -12,7 +12,7 @@ two lists, and `allows` the second if those same functions give it.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -39,6 +39,8 @@ class EventRules(NamedTuple):
     calendar: Calendar = Calendar()
     reliefs: tuple[int, ...] = ()
     """The first interval of each relief of a substation, which counts as an event of its month."""
+    barred: Mapping[int, str] = {}
+    """The substations that can't be relieved under the directory in force, each with the reason."""
 
     @property
     def period_s(self) -> float:

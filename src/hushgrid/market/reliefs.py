@@ -7,8 +7,11 @@ far each of those homes may move in the next interval. `relieving` is what a hom
 2. It counts as one of its month's events, since both show the same of a home at the substation's meter.
 3. Homes that bid a fixed load hide nobody, so only one substation's do at a time.
 4. Its limit can always change. Once it has begun it can be cut short, and still counts.
+5. Its substation has enough homes to hide each other at its meter, and few enough that the rest hide theirs.
+   That holds at its call and at each of its steps, whatever the board has signed since.
 """
 
+from collections.abc import Mapping
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -23,6 +26,8 @@ FIXED_AFTER = DAY
 """A relief leaves batteries emptier than others until the cheap hours, and their bids would show that."""
 _SHARE_THAT_MOVES = 0.6
 """Of a substation's homes, at a step. The loop is stable for any true share under twice this."""
+HOMES_FOR_EACH_FIXED = 10
+"""Homes in a relief hide nobody, so the fleet must have so many times those of any substation."""
 _WHOLE_PREMIUM_KW = -MAX_AGENT_KW
 _LISTED_FOR_S = 32 * 86_400  # so until its month is over, in any time zone
 
@@ -79,8 +84,8 @@ class Relief(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields
         That reading does not yet show the last step, so the gap to the limit is taken less what that will do.
         One missing reading holds the homes where they are. Further ones cost them the whole premium.
         """
-        is_read = read_kw is not None and self.first - 1 <= interval <= self.end
-        metered_kw = float(f"{read_kw:.3g}") if is_read else None
+        is_read = self.first - 1 <= interval <= self.end
+        metered_kw = to_three_digits(read_kw) if read_kw is not None and is_read else None
         if interval + 1 not in self.intervals:
             return replace(self, metered_kw=metered_kw, step_kw=None)
         if metered_kw is None:
@@ -96,6 +101,29 @@ class Relief(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields
 
 
 Reliefs = Annotated[tuple[Relief, ...], msgspec.Meta(max_length=MOST_LISTED)]
+
+
+def to_three_digits(read_kw: float) -> float:
+    """Only the operator sees more of a substation's load."""
+    return float(f"{read_kw:.3g}")
+
+
+def barred(substations: Mapping[int, int], min_homes: int, fleet_homes: int) -> dict[int, str]:
+    """Rule 5. Takes the homes of each substation, and returns why some can't be relieved."""
+    reasons = {}
+    for number, homes in substations.items():
+        has = f"substation {number} has {homes:,}"
+        if homes < min_homes:
+            reasons[number] = f"{has} homes, and needs {min_homes:,} to hide each other at its meter"
+        elif homes * HOMES_FOR_EACH_FIXED > fleet_homes:
+            why = "since in a relief they hide no others"
+            reasons[number] = f"{has} of the {fleet_homes:,} homes. It may have a tenth at most, {why}"
+    return reasons
+
+
+def must_end(reliefs: Reliefs, interval: int, rules: EventRules) -> list[Relief]:
+    """Rule 5. Returns those to which that interval's record may give no step."""
+    return [each for each in reliefs if each.substation in rules.barred and interval + 1 in each.intervals]
 
 
 def counting(rules: EventRules, reliefs: Reliefs) -> EventRules:
@@ -127,6 +155,8 @@ def called(reliefs: Reliefs, call: ReliefCall, interval: int, rules: EventRules,
                 replace(old, limit_kw=float(call.limit_kw)) if each == old else each for each in reliefs
             )
     programme = rules.signed()
+    if call.substation in rules.barred:
+        raise ValueError(rules.barred[call.substation])
     new = Relief(*call[:4], float(call.limit_kw), float(programme.premium))
     if not interval < new.first <= interval + MOST_DAYS_AHEAD * DAY:
         raise ValueError(f"a relief must start after the next gate, and within {MOST_DAYS_AHEAD} days")
@@ -169,7 +199,8 @@ def allows(before: Reliefs, after: Reliefs, interval: int, rules: EventRules, ev
             reliefs = called(reliefs, call, interval, rules, events)
     except ValueError:
         return False
-    return sorted(listed) == sorted(each.identity for each in reliefs)
+    is_as_ordered = sorted(listed) == sorted(each.identity for each in reliefs)
+    return is_as_ordered and not must_end(after, interval, rules)
 
 
 def _overlap(one: range, other: range) -> bool:

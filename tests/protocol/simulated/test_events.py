@@ -114,3 +114,12 @@ def test_homes_that_opt_out_stay_in_the_set_and_claim_no_credit_even_after_a_res
     for record in cluster.ledger.records:
         assert (record.status, record.homes, record.late_acts) == ("fresh", 10, ())
         assert record.not_acted.tolist() == [*range(6)] * (HOUR < record.interval <= 2 * HOUR)
+
+
+@pytest.mark.parametrize("cluster", [range(6)], indirect=True)
+def test_a_home_that_marked_its_bid_for_an_event_that_is_then_cancelled_is_not_named(cluster):
+    cluster.network.run_until(lambda: cluster.interval == HOUR + 2, 3600)
+    play_until(cluster, cluster.network.now + 5)
+    cluster.kill(cluster.hosts[0], down_s=1)
+    cluster.network.run_until(lambda: cluster.interval == HOUR + 5, 3600)
+    assert [len(record.not_acted) for record in cluster.ledger.records[HOUR:]] == [0] * 5

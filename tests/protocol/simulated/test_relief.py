@@ -1,5 +1,7 @@
 """A substation's relief on virtual machines: the leader's loop, the auditor's check and the homes' bids."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -19,7 +21,7 @@ from hushgrid_testbed.scenario.grid import Grid
 from hushgrid_testbed.scenario.markets import Market
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.protocol.simulated.grid import order
-from tests.protocol.simulated.support import cluster_for, leader_of
+from tests.protocol.simulated.support import cluster_for, leader_of, publishing
 
 HOMES, BEHIND, PERIOD_S = 12, 5, 30.0
 CALL = ReliefCall(substation=7, homes=BEHIND, first=2, end=6, limit_kw=11.0)
@@ -27,13 +29,15 @@ VICTIM = Peer("host", 0)
 
 
 @pytest.fixture
-def cluster(monkeypatch):
+def published(monkeypatch):
     """Each home has a host, and draws 1 kW. All but homes 3 and 4 want 4 kW more at the price of 60."""
     monkeypatch.setattr(reliefs, "FIXED_AFTER", 2)
+    monkeypatch.setattr(reliefs, "HOMES_FOR_EACH_FIXED", 2)
     rows = [Row(home, "base", 1, 1, 0, 0) for home in range(HOMES)]
     rows += [Row(home, "car", 4, 0, 100, 300) for home in range(HOMES) if home not in (3, 4)]
     fleet = {"programme": Programme(400.0, 1), "substation": np.where(np.arange(HOMES) < BEHIND, 7, 0)}
-    made = cluster_for(
+    make = partial(
+        cluster_for,
         Market(("home",) * HOMES, [rows] * 10),
         hosts=HOMES,
         grid=Grid(Terms(1e3, 1e3), np.full(10, 60.0), np.zeros(10)),
@@ -41,8 +45,14 @@ def cluster(monkeypatch):
         timetable=Timetable(PERIOD_S, EPOCH + PERIOD_S, 25.0, 10),
         fleet=fleet,
     )
+    made, publish = publishing(monkeypatch, make)
     order(made, relief=CALL)
-    return made
+    return made, publish
+
+
+@pytest.fixture
+def cluster(published):
+    return published[0]
 
 
 def play(cluster, intervals: range, is_metered: bool = True) -> list[float]:
@@ -127,3 +137,50 @@ def test_the_auditor_signs_no_relief_that_the_programme_lacks_room_for(cluster, 
     cluster.network.run_until(lambda: False, 4 * PERIOD_S)
     assert {len(record.reliefs) for record in cluster.ledger.records} == {1}
     assert [record.status for record in cluster.ledger.records].count("fresh") == 1
+
+
+def behind(homes: int) -> np.ndarray:
+    return np.where(np.arange(HOMES) < homes, 7, 0)
+
+
+OUT_OF_BOUNDS = [{"substation": behind(1), "min_homes": 2}, {"min_homes": 6}, {"substation": behind(7)}]
+
+
+@pytest.mark.parametrize("change", OUT_OF_BOUNDS, ids=["it shrinks", "the least rises", "it grows"])
+def test_a_relief_ends_once_the_board_has_put_its_substation_out_of_bounds(published, change):
+    cluster, publish = published
+    play(cluster, range(3))
+    publish(**change)
+    play(cluster, range(3, 7))
+    records = cluster.ledger.records[3:]
+    assert [(each.status, each.reliefs[0].end, each.reliefs[0].step_kw) for each in records] == [
+        ("fresh", 4, None)
+    ] * 4
+
+
+def test_a_substation_that_is_out_of_bounds_at_the_gate_is_not_relieved(published):
+    cluster, publish = published
+    publish(min_homes=6)
+    assert play(cluster, range(4)) == [17] * 4
+    assert "has 5 homes, and needs 6" in cluster.ledger.records[0].controls.changes[0].what
+
+
+def test_the_auditor_signs_no_step_for_a_substation_that_is_out_of_bounds(published, monkeypatch):
+    cluster, publish = published
+    rules = coordinator.EventRules
+    monkeypatch.setattr(coordinator, "EventRules", lambda *given: rules(*given)._replace(barred={}))
+    play(cluster, range(3))
+    publish(min_homes=6)
+    cluster.network.run_until(lambda: False, 6 * PERIOD_S)
+    assert len(cluster.ledger.records) == 3
+
+
+def test_no_total_is_opened_in_which_too_few_homes_respond(published):
+    cluster, publish = published
+    publish(min_homes=5)
+    play(cluster, range(3))
+    for host in 9, 10, 11:
+        cluster.kill(Peer("host", host), 1e4)
+    cluster.network.run_until(lambda: len(cluster.ledger.records) > 8, 20 * PERIOD_S)
+    records = cluster.ledger.records[3:9]
+    assert [each.reason for each in records] == ["auditor_refused"] * 5 + [None] and records[-1].homes == 9

@@ -216,6 +216,7 @@ def _change(arguments: argparse.Namespace) -> int:
         is_held_back = bool(deployment.held_back) and (deployment.is_served or follows_the_hold)
         to_do = [*machines.write_folders(deployment, arguments)] if action == "inventory" else []
         to_do += overview.left_to_do(deployment)
+        to_do += substations.left_to_do(deployment) if action in ("retire", "rules") else []
     actions = action, *(change.action for change in cut_short)
     if changed and "replace-auditor-key" not in actions and not is_held_back:  # those need another order
         # Said first, because other nodes must know of a node or a key before they meet it.

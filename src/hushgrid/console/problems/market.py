@@ -6,7 +6,7 @@ from collections.abc import Iterator
 from hushgrid.console.problems.problem import Problem, problem
 from hushgrid.console.views import power_text
 from hushgrid.fleet.fleet import LOW_SHARE, LoweredShare
-from hushgrid.market.controls import REFUSED, Order, Posted
+from hushgrid.market.controls import BY_THE_BOARD, REFUSED, Order, Posted
 from hushgrid.market.outlook import HOUR
 from hushgrid.protocol.messages import Allowance
 from hushgrid.protocol.record import Record
@@ -56,6 +56,9 @@ def control_problems(head: Record | None, posted: Posted, lost: list[Order]) -> 
     changes = head.controls.changes if head and head.controls else ()
     failed = [f"lost: {order.describe()}" for order in lost]
     failed += [change.what for change in changes if change.what.startswith(REFUSED)]
+    failed += [
+        f"{each.what}, as its substation is out of bounds" for each in changes if each.by == BY_THE_BOARD
+    ]
     if failed:
         message = f"A change was accepted but is not in force ({'; '.join(failed)})."
         yield problem(code="control_failed", severity="critical", message=message, about=failed)

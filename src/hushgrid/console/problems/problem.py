@@ -9,6 +9,19 @@ from hushgrid.console.views import View
 Severity = Literal["critical", "warning"]
 MOST_NAMED = 8
 
+_NAMING_NO_HOME: frozenset[ProblemCode] = frozenset(
+    {
+        "ledger_unreachable", "ledger_diverged", "ledger_damaged", "ledger_replica", "ledger_key_shared",
+        "overdue", "no_price_yet", "stale", "over_limit", "out_of_balance", "price_unchecked",
+        "meter_stale", "prices_missing", "nominations_lost", "relief_failing", "no_day_ahead",
+        "posts_damaged", "posts_revoked", "control_failed", "ven_failing",
+        "participation_low", "share_lowered", "low_share", "generator_lost", "generators_not_acting",
+        "coordinator_silent", "no_auditor", "auditor_blocked", "auditor_replica",
+        "broker_down", "broker_cut_off", "concentrator_down", "gossip_unused",
+    }
+)  # fmt: skip
+"""A viewer is given the words of these problems, and of no others."""
+
 _WITHOUT_NAMES = {
     "hosts_gone": "Some hosts are not connected.",
     "hosts_slow": "Some hosts were too slow to take part.",
@@ -83,10 +96,14 @@ def problem(
 
 
 def without_names_of_homes(found: _AnyProblem) -> _AnyProblem:
-    hidden: dict[str, object] = {"action": ADVICE[found.code].action}
-    if message := _WITHOUT_NAMES.get(found.code):
-        hidden |= {"message": f"{message} An operator sees which.", "about": []}
-    return found.model_copy(update=hidden)
+    usual = ADVICE[found.code]
+    if found.code in _NAMING_NO_HOME:
+        return found.model_copy(update={"action": usual.action})
+    some_hosts = _WITHOUT_NAMES.get(found.code)
+    message = f"{some_hosts} An operator sees which." if some_hosts else "An operator sees the cause."
+    return found.model_copy(
+        update={"action": usual.action, "cost": usual.cost, "message": message, "about": []}
+    )
 
 
 def some(things: Iterable[object]) -> str:

@@ -152,8 +152,12 @@ def open_column(
     column: int,
     exact: bool,
     may_fall: bool = False,
+    relief: reliefs.Relief | None = None,
 ) -> list[Entry]:
-    """`fleet` is that of the announcement's directory. `may_fall` is rule 10's."""
+    """`fleet` is that of the announcement's directory. `may_fall` is rule 10's.
+
+    The homes of that `relief` bid a fixed load in this interval.
+    """
     opened = Opened(log.interval, announce.number, announce.probes[column], exact)
     if announce.probes.count(opened.price) > 1:
         raise Refused("malformed")  # its second column would pass for a repeat
@@ -166,7 +170,7 @@ def open_column(
     check_not_countersigned(log)
     check_on_the_grid(fleet, opened.price)
     check_count(log, fleet.limits, exact)
-    check_enough_homes(fleet, log.begun, participants, may_fall)
+    check_enough_homes(fleet, log.begun, participants, may_fall, relief)
     check_one_exact_pass(log, announce)
     check_shrinks(log, fleet, announce, participants)
     check_closes_in(log, opened)
@@ -206,13 +210,20 @@ def check_same_set_and_ladder(fixed: SetFixed, announce: Announce, participants:
         raise Refused("second_set")
 
 
-def check_enough_homes(fleet: Fleet, begun: Begun, participants: Flags, may_fall: bool) -> None:
-    """Rule 1. The signed directory says how many that is. A new home counts from its first set."""
+def check_enough_homes(
+    fleet: Fleet, begun: Begun, participants: Flags, may_fall: bool, relief: reliefs.Relief | None = None
+) -> None:
+    """Rule 1. The signed directory says how many that is. A new home counts from its first set.
+
+    A fixed load hides nobody, so the homes of a relief do not count towards `min_homes`.
+    """
     if (participants & ~fleet.active).any():
         raise Refused("not_enrolled")
     yet_to_run = int(np.count_nonzero(new_homes(fleet, begun.counted) & ~participants))
     fewest_homes = fleet.fewest_homes_at(begun.interval, yet_to_run, may_fall)
-    if np.count_nonzero(participants & fleet.homes) < fewest_homes:
+    if np.count_nonzero(homes := participants & fleet.homes) < fewest_homes:
+        raise Refused("too_few_homes")
+    if relief and np.count_nonzero(homes & (fleet.substation != relief.substation)) < fleet.min_homes:
         raise Refused("too_few_homes")
 
 
@@ -388,7 +399,8 @@ def next_outlook(log: IntervalLog, day_ahead: DayAhead, events: Events = ()) -> 
 def check_events(record: Record, last: Record | None, fleet: Fleet, timetable: Timetable) -> None:
     """Rule 6. An event changes the forecast, so the operator may call only what the board has allowed."""
     events, listed = (last.events, last.reliefs) if last else ((), ())
-    rules = reliefs.counting(EventRules(fleet.programme, timetable, fleet.calendar), record.reliefs)
+    rules = EventRules(fleet.programme, timetable, fleet.calendar, barred=fleet.barred_substations)
+    rules = reliefs.counting(rules, record.reliefs)
     may_relieve = reliefs.allows(listed, record.reliefs, record.interval, rules, events)
     if not (may_relieve and rules.allows(events, record.events, record.interval)):
         raise Refused("outside_the_programme")

@@ -107,13 +107,22 @@ class Judged(NamedTuple):
     def followers(self, setpoints: Setpoints, agents: Index) -> Index:
         """Returns who followed the record, by its setpoints. An agent with no device has none to show that.
 
-        One that opted out of a peak event has followed nothing.
+        One that sat its peak event out has followed nothing.
         """
         followed: Index = setpoints.agent[setpoints.were_followed]
         if len(followed) or not len(setpoints.agent):  # or else the record came too late
             able = self.able_to_follow(agents)
             followed = np.union1d(followed, able[~among(able, setpoints.agent)])
-        return np.setdiff1d(followed, setpoints.opted_out)
+        return np.setdiff1d(followed, sitting_out(self.record, setpoints))
+
+
+def sitting_out(record: Record, setpoints: Setpoints) -> Index:
+    """Returns the agents that must not confirm acting on the record, as their bids had the mark for that.
+
+    A home sets it by the record before. If the event has been cancelled since, its pause stays its secret.
+    """
+    marked = setpoints.opted_out
+    return marked if record.event else marked[among(marked, np.array([*record.generators], marked.dtype))]
 
 
 def judge(record: Record, frozen: Frozen | None, passes: list[NotedPass], fleet: Fleet) -> Judged:

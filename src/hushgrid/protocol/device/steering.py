@@ -27,7 +27,7 @@ from hushgrid.protocol.clocks import Deadline
 from hushgrid.protocol.device.frozen import Frozen
 from hushgrid.protocol.device.generator_lines import without_a_step
 from hushgrid.protocol.device.jobs import ConfirmHead, FollowRecord, Hold
-from hushgrid.protocol.device.judged import Judged
+from hushgrid.protocol.device.judged import Judged, sitting_out
 from hushgrid.protocol.device.memory import Memory, Rules, held_unread, with_hold, with_record, with_told
 from hushgrid.protocol.record import Record
 from hushgrid.protocol.step import Senses
@@ -281,7 +281,7 @@ def taken(state: Offering, told: Setpoints, is_in_time: bool) -> tuple[Steady, S
     memory, unsaved = state.memory, state.unsaved
     if memory.head and told.hash == memory.head.hash:
         able = unsaved.judged.able_to_follow(unsaved.agents) if unsaved and is_in_time else told.agent[:0]
-        opted_out = (unsaved.setpoints if unsaved else told).opted_out
+        opted_out = sitting_out(memory.head, unsaved.setpoints if unsaved else told)
         followed = np.concatenate([memory.followed, told.agent[told.stale_for == 0], able])
         memory = replace(memory, followed=np.setdiff1d(followed, opted_out))
     if unsaved is None:

@@ -108,7 +108,7 @@ class Coordinator(CellsDriver):
         posted = Posted.for_chain(self._notices.notice("grid"), self._timetable)
         terms, tariff = (self._grid.terms, self._grid.wholesale_price) if self._grid else (None, 0.0)
         fleet = self._membership.fleet
-        rules = EventRules(fleet.programme, self._timetable, fleet.calendar)
+        rules = EventRules(fleet.programme, self._timetable, fleet.calendar, (), fleet.barred_substations)
         shaping = self._grid.ramp if self._grid else NO_RAMP, fleet.home_count >= PRIVATE_HOMES
         if previous is None:
             return posted.at_gate(0, terms, tariff, AtGate(), 0.0, rules, *shaping)
