@@ -19,6 +19,8 @@ from itertools import pairwise
 from pathlib import Path
 from zoneinfo import ZoneInfo
 
+CLOCK_SLACK_S = 10
+
 
 def rows_of(path: str) -> list[dict[str, str]]:
     with Path(path).open(encoding="utf-8-sig", newline="") as file:
@@ -35,6 +37,25 @@ def event_of(record: dict) -> int | None:
 
 def enrolled_in(record: dict) -> set[int]:
     return {agent for first, last in record["enrolled"] for agent in range(first, last + 1)}
+
+
+def changes_in(members: list[dict[str, str]]) -> list[tuple[int, str, float]]:
+    """Reads each home's dates, which are written as `17 from TIME until TIME`."""
+    homes = (home.split() for member in members for home in member.get("home_dates", "").split(", ") if home)
+    return [
+        (int(agent), word, datetime.fromisoformat(at).timestamp())
+        for agent, *rest in homes
+        for word, at in zip(rest[::2], rest[1::2], strict=True)
+    ]
+
+
+def enrolled_at_gate(record: dict, changes: list[tuple[int, str, float]]) -> set[int]:
+    """A record that was written late lists who was enrolled by then."""
+    since = {"from": set(), "until": set()}
+    for agent, word, at in changes:
+        if record["gate_closed_at"] < at <= record["committed_at"] + CLOCK_SLACK_S:
+            since[word].add(agent)
+    return (enrolled_in(record) | since["until"]) - since["from"]
 
 
 def unpacked(stream: io.BytesIO) -> list | str | int:
@@ -73,25 +94,26 @@ def main(month: str, rate: str, members_csv: str, ledger: str, credits_csv: str,
         for member in members
         for agent in f"{member['agent']} {member['earlier_agents']}".split()
     }
-    in_events, idle = {}, {}
+    in_events, in_month, idle, changes = {}, set(), {}, changes_in(members)
     with Path(ledger).open(encoding="utf-8") as lines:
         for record, following in pairwise(map(json.loads, lines)):
             gate = datetime.fromtimestamp(record["gate_closed_at"], ZoneInfo(zone))
-            if f"{gate:%Y-%m}" == month and event_of(record) is not None:
+            if event_of(record) is not None:
+                in_month.update([record["hash"]] if f"{gate:%Y-%m}" == month else [])
                 in_events[record["hash"]] = record
                 idle[record["hash"]] = set(following["not_acted"] or ())
             for name, agents in late_receipts(following).items():
                 idle[name] = idle.get(name, set()) - agents
-    intervals, delivered = len(in_events), Counter()
+    intervals, delivered = len(in_month), Counter()
     delivered_in: dict[int | None, set[str | None]] = {}  # by event, if it has a fresh interval
     for name, record in in_events.items():
         if record["status"] == "fresh":
             accounts = set(map(account_of.get, enrolled_in(record) - set(record["left_out"]) - idle[name]))
-            delivered.update(accounts)
+            delivered.update(accounts if name in in_month else ())
             delivered_in.setdefault(event_of(record), set()).update(accounts)
-    for record in in_events.values():
+    for record in map(in_events.get, in_month):
         if record["status"] != "fresh":
-            accounts = set(map(account_of.get, enrolled_in(record)))
+            accounts = set(map(account_of.get, enrolled_at_gate(record, changes)))
             delivered.update(accounts & delivered_in.get(event_of(record), accounts))
     owed = {}
     for member in members:

@@ -78,11 +78,13 @@ def crashing(is_the_moment: Callable[[Path], bool]):
         yield
 
 
-def answer(grid: Path, invitation: Invitation, key: Ed25519PrivateKey, is_renewal: bool = False):
+def answer(
+    grid: Path, invitation: Invitation, key: Ed25519PrivateKey, is_renewal: bool = False, earned: bytes = b""
+):
     """From a service that has just started."""
     name, request = (
         invited_name(invitation.grant.number),
-        Request.make(key, None if is_renewal else invitation),
+        Request.make(key, None if is_renewal else invitation, earned),
     )
     signed = Answerer(grid, 365).answer({name: request})[name]
     return open_answer(invitation.authority_key, request, signed, key)

@@ -37,6 +37,7 @@ def test_accounts_and_credits_are_as_they_were(grid, tmp_path, is_signed_anew):
     listed["second"]["earlier_agents"] = ""
     for name, row in listed.items():
         row |= {"later_kw": "", "pending": "yes" * (is_signed_anew and name in ("named", "joined"))}
+        row["home_dates"] = ""
     assert table(grid, "member") == listed
     owed = {name: float(row["credit"]) for name, row in rows_of(tmp_path / "paid.csv").items()}
     assert settled(grid, "2026-01", tmp_path.glob("chain-*.jsonl"))[0] == owed | {"second": 0}

@@ -3,19 +3,26 @@
 import random
 import shutil
 from dataclasses import dataclass, field
+from types import SimpleNamespace
 from unittest import mock
 
 import pytest
 from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from hushgrid.authority import node_folders
 from hushgrid.authority.certificates import Issued
-from hushgrid.authority.deployment import Deployment
+from hushgrid.authority.deployment import Deployment, opened
+from hushgrid.fleet.broker_access import MOST_REQUEST_BYTES
+from hushgrid.fleet.broker_keys import operator_key
 from hushgrid.fleet.directory import ConflictingDirectory
+from hushgrid.fleet.invitations import Invitation, Request
 from hushgrid.fleet.names import Credential, parse_peer
+from hushgrid.transport.revocations import KeptPages
 from tests.authority.accounts import PretendAuditor, invite, restore, table, use
 from tests.authority.enrolled import COORDINATOR, hushgrid
-from tests.authority.joining import Board
+from tests.authority.joining import Board, answer
 from tests.authority.pay import export, settled
 from tests.zones import clock_at, moment
 
@@ -290,13 +297,8 @@ def test_a_backup_settles_nothing_until_a_node_has_shown_that_it_lacks_nothing(b
     assert paid(board, offline=True)[0] == {"A": 80}
 
 
-HAS_NO_LIMIT = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="it looks like an authority whose nodes never ran"
-)
-
-
-@pytest.mark.parametrize("kind", ["backup", "plain copy", pytest.param("early copy", marks=HAS_NO_LIMIT)])
-def test_a_backup_signs_no_more_versions_by_itself_than_nodes_can_tell_from_their_own(board, kind):
+@pytest.mark.parametrize("kind", ["backup", "plain copy", "early copy"])
+def test_nodes_tell_an_old_copys_versions_from_their_own_however_many_it_signs(board, kind):
     if kind == "plain copy":
         board.enroll("currency USD")
     if kind != "backup":
@@ -306,8 +308,7 @@ def test_a_backup_signs_no_more_versions_by_itself_than_nodes_can_tell_from_thei
     coordinator, board.auditor.is_up = board.membership(COORDINATOR), False
     restore(board.grid, board.backup)
     for currency in ("EUR", "AUD") * 35:
-        if "no node has confirmed" in hushgrid("enroll", board.grid, "currency", currency)[1]:
-            break
+        board.enroll(f"currency {currency}")
     with pytest.raises(ConflictingDirectory):
         coordinator.adopt((board.grid / "directory.signed").read_bytes())
 
@@ -466,3 +467,91 @@ def test_an_agent_that_was_named_by_mistake_can_be_taken_back_for_good(board):
     restore(board.grid, mistaken)
     board.enroll("recover")
     assert paid(board)[0] == {"X": 0, "Y": 50}
+
+
+def test_a_directory_that_was_copied_with_the_register_does_not_vouch_for_the_accounts(board, tmp_path):
+    enter(board, "A,3,1")
+    nightly = shutil.copytree(board.grid, tmp_path / "nightly")
+    enter(board, "A,9,1")
+    shutil.rmtree(board.grid)
+    shutil.copytree(nightly, board.grid)
+    board.auditor.is_up = False
+    assert "the accounts lack changes" in board.enroll(f"recover --directory {nightly / 'directory.signed'}")
+    assert paid(board, offline=True)[0] is None
+
+
+@pytest.mark.parametrize("commands", [["recover"], []], ids=["recovered", "only restored"])
+def test_a_replica_that_missed_a_change_does_not_vouch_for_the_accounts(board, tmp_path, commands):
+    with opened(board.grid) as deployment:
+        deployment.certify({deployment.register.add_server("auditor", "127.0.0.1:1"): None}, 365)
+        deployment.save()
+    enter(board, "A,3,1")
+    board.enroll(f"backup --out {tmp_path / 'later'}")
+    cut_off = PretendAuditor(board)
+    enter(board, "A,9,1")
+    restore(board.grid, tmp_path / "later")
+    with cut_off.answering():
+        assert all("the accounts lack changes" in board.enroll(each) for each in commands)
+        assert paid(board)[0] is None
+
+
+def credential_of(given):
+    each = Issued.of(x509.load_pem_x509_certificate(given.certificate))
+    return Credential(parse_peer(each.node), each.serial, each.expires_at, each.signed_at)
+
+
+@pytest.mark.slow
+def test_however_many_joins_are_forgotten_none_passes_for_a_later_one(board):
+    invitations, empty = board.invite("--count 140"), PretendAuditor(board)
+    forgotten = [use(board.grid, {"invitation": each}) for each in invitations[:70]]
+    restore(board.grid, board.backup)
+    with empty.answering():
+        board.enroll("recover")
+        joined = [use(board.grid, {"invitation": each}) for each in invitations[70:]]
+    assert [each.host for each in joined] == [each.host for each in forgotten]
+    directory, broker = board.register.directory, board.machine("broker-0")
+    pages = KeptPages(SimpleNamespace(revoked_in_config=(), operator=operator_of(board)), broker)
+    assert [*map(pages.take, directory.index.revoked_tokens)] == [True]
+    for homes, is_revoked in (forgotten, True), (joined, False):
+        for shown in map(credential_of, homes):
+            assert directory.has_revoked(shown) == is_revoked
+            assert (
+                bool(pages.outdated_by({"host": shown.peer.number, "signed": shown.signed_at})) == is_revoked
+            )
+
+
+def operator_of(board):
+    return operator_key(board.register.authority.key).public_key()
+
+
+def test_a_forgotten_home_joins_again_after_its_invitation_has_expired_and_nobody_else_can(board):
+    first, second = map(Invitation.parse, board.invite("--count 2 --days 1"))
+    key, empty = Ed25519PrivateKey.generate(), PretendAuditor(board)
+    earned = x509.load_pem_x509_certificate(answer(board.grid, first, key).certificate).public_bytes(
+        Encoding.DER
+    )
+    restore(board.grid, board.backup)
+    with clock_at(NOW + 2 * 86_400), empty.answering():
+        board.enroll("recover")
+        assert "expired" in answer(board.grid, first, Ed25519PrivateKey.generate(), earned=earned).reason
+        assert "expired" in answer(board.grid, second, key, earned=earned).reason
+        assert (
+            "expired" in answer(board.grid, first, key, earned=earned[:-1] + bytes([earned[-1] ^ 1])).reason
+        )
+        assert len(Request.make(key, first, earned)) < MOST_REQUEST_BYTES
+        assert not board.register.directory.has_revoked(
+            credential_of(answer(board.grid, first, key, earned=earned))
+        )
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_an_invitation_that_was_sent_gives_the_rating_of_the_newest_sheet(board, is_restored):
+    sent = invite(board.grid, "account,enrolled_kw,fuse\nA,3,3x100\nB,3,\n")
+    invite(board.grid, "account,enrolled_kw,fuse\nA,3,3x25\nB,3,1x35\n")
+    invite(board.grid, "account,enrolled_kw\nA,3\nB,3\n")
+    if is_restored:
+        restore(board.grid, board.backup)
+        board.enroll("recover")
+    for name, kw in ("A", 18), ("B", 9):
+        use(board.grid, sent[name])
+        assert f"rated {kw} kW" in board.enroll(f"member {name}")

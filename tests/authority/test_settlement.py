@@ -19,6 +19,7 @@ from tests.authority.enrolled import hushgrid
 from tests.authority.joining import Board
 from tests.records import with_lists
 from tests.signed import committed
+from tests.zones import clock_at
 
 FIRST_GATE_AT = datetime(2024, 12, 31, 23, tzinfo=UTC).timestamp()
 TERMS = 9.0, 99.0, 400.0
@@ -155,7 +156,7 @@ def test_a_late_receipt_is_paid_unless_its_home_was_left_out(board):
     ("stale", "owed"),
     [
         ({3, 4}, {"always": "27.00", "absent": "9.00", "idle": "22.50", "mover": "9.00"}),
-        ({3, 11}, {"always": "27.00", "absent": "18.00", "idle": "22.50", "mover": "9.00"}),
+        ({3, 11, 12}, {"always": "27.00", "absent": "18.00", "idle": "22.50", "mover": "9.00"}),
         ({*range(15)}, {"always": "27.00", "absent": "27.00", "idle": "27.00", "mover": "11.25"}),
     ],
     ids=["part of an event", "a whole event", "the whole month"],
@@ -163,3 +164,49 @@ def test_a_late_receipt_is_paid_unless_its_home_was_left_out(board):
 def test_a_stale_interval_costs_no_member_and_pays_none_who_sat_its_event_out(board, stale, owed):
     Path("ledger.jsonl").write_bytes(b"".join(jsonl_lines(records(board.committed, stale=stale))))
     assert credits("2024-12") == owed | {"never": "0.00"} and checked(board, "2024-12")
+
+
+def write_ledger(board, lists, committed_at=None):
+    """Takes by interval whether it is fresh, who is enrolled, and who is left out."""
+    chain = []
+    for interval, (is_fresh, enrolled, left_out) in enumerate(lists):
+        gate_at = FIRST_GATE_AT + 300 * interval
+        record = Record(
+            interval=interval,
+            status="fresh" if is_fresh else "stale",
+            gate_closed_at=gate_at,
+            committed_at=committed_at or gate_at + 5,
+            prev_hash=chain[-1].hash if chain else None,
+            controls=Controls((Change(1, "operator", 0.0, "events"),), (), None, (Event(10, 14, *TERMS, 0),)),
+        )
+        chain.append(board.committed(with_lists(record, left_out, (), enrolled)))
+    Path("ledger.jsonl").write_bytes(b"".join(jsonl_lines(chain)))
+
+
+@pytest.mark.processes
+def test_a_stale_record_that_was_written_late_pays_those_who_were_enrolled_at_its_gate(board):
+    with clock_at(FIRST_GATE_AT + 300 * 10.5):
+        board.enroll("member absent --move-out")
+        board.enroll("agents host-0 --homes 1")
+        invite(board.grid, "account,enrolled_kw,agent\nnewcomer,6,6\n")
+    with clock_at(FIRST_GATE_AT + 300 * 15):
+        board.enroll("member idle --move-out")
+        board.enroll("member absent --move-out")
+        board.enroll("agents host-0 --homes 1")
+        invite(board.grid, "account,enrolled_kw,agent\nlatecomer,6,7\n")
+    write_ledger(board, [(False, [0, 4, 6, 7], ())] * 16, committed_at=FIRST_GATE_AT + 300 * 16)
+    paid = credits("2024-12")
+    assert [paid[name] for name in ("always", "idle", "absent", "newcomer", "latecomer")] == [
+        *("27.00", "27.00", "13.50", "13.50", "0.00")
+    ]
+    assert checked(board, "2024-12")
+
+
+@pytest.mark.processes
+def test_who_sat_out_an_event_across_a_months_end_goes_by_the_whole_event(board):
+    lists = [(interval not in (10, 11), [0, 1, 2], [1] * (interval >= 12)) for interval in range(16)]
+    write_ledger(board, lists[:13])
+    assert "ends within the last event" in settle("2024-12")[1]
+    write_ledger(board, lists)
+    paid = credits("2024-12")
+    assert (paid["always"], paid["absent"]) == ("27.00", "0.00") and checked(board, "2024-12")

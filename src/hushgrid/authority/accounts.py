@@ -17,6 +17,7 @@ from typing import NamedTuple
 import msgspec
 from msgspec.structs import replace
 
+from hushgrid.authority.hosts import Home
 from hushgrid.authority.register import Register
 from hushgrid.fleet.invitations import number_from
 from hushgrid.fleet.names import parse_peer
@@ -45,6 +46,8 @@ class Account(msgspec.Struct, frozen=True, array_like=True):
     invitation: int = 0
     """The number of the last one that was handed out."""
     invited_until: float = 0.0
+    rating_kw: float | None = None
+    """The newest that the board has given for that invitation's home. It overrides the invitation's own."""
 
     def kw_from(self, calendar: Calendar) -> dict[str, float]:
         """Returns each kW by its first month, in order. Of two figures for one month, the later counts."""
@@ -53,12 +56,6 @@ class Account(msgspec.Struct, frozen=True, array_like=True):
 
     def kw_in(self, month: str, calendar: Calendar) -> float:
         return next(kw for since, kw in reversed(self.kw_from(calendar).items()) if since <= month)
-
-
-class Home(NamedTuple):
-    agent: int
-    host: int
-    is_active: bool
 
 
 @dataclass(frozen=True)
@@ -76,6 +73,10 @@ class Member:
     @property
     def home(self) -> Home | None:
         return next((home for home in self.homes if home.is_active), None)
+
+    @property
+    def invited_rating_kw(self) -> float | None:
+        return self.account.rating_kw if self.is_invited else None
 
     @property
     def is_invited(self) -> bool:
@@ -119,7 +120,10 @@ class Accounts:
     def __init__(self, register: Register) -> None:
         self._register = register
         self._rows = register.accounts
-        self._secret = register.authority.derived_key(b"numbers of invitations 1").private_bytes_raw()
+
+    @functools.cached_property
+    def _secret(self) -> bytes:
+        return self._register.authority.derived_key(b"numbers of invitations 1").private_bytes_raw()
 
     def all(self) -> list[Account]:
         """Returns them in the order in which they were first entered."""
@@ -146,14 +150,30 @@ class Accounts:
     def put(self, accounts: Iterable[Account]) -> None:
         self._rows.put(_encoded(accounts))
 
-    def note_invitations(self, members: Sequence[Member], expires_at: float) -> None:
+    def note_invitations(
+        self, members: Sequence[Member], expires_at: float, ratings_kw: Sequence[float | None]
+    ) -> None:
         """The nodes keep no copy of a new date alone, or each run of a sheet would crowd out real changes."""
+        news: list[Account] = []
+        prolonged: list[Account] = []
+        for member, kw in zip(members, ratings_kw, strict=True):
+            is_news = not member.is_invited or kw != member.account.rating_kw
+            invited = replace(member.account, invitation=member.open_number, invited_until=expires_at)
+            (news if is_news else prolonged).append(replace(invited, rating_kw=kw))
+        self._rows.put_unnoted(_encoded(prolonged))
+        self.put(news)
+        self.index_ratings(news)
 
-        def invited(member: Member) -> Account:
-            return replace(member.account, invitation=member.open_number, invited_until=expires_at)
+    def index_ratings(self, accounts: Iterable[Account]) -> None:
+        """Lets `rating_for` find these accounts, without reading all."""
+        rows = ((each.invitation, key_of(each.account)) for each in accounts if each.rating_kw)
+        self._register.store.for_each("replace into rated_invitations values(?, ?)", rows)
 
-        self._rows.put_unnoted(_encoded(invited(each) for each in members if each.is_invited))
-        self.put(invited(each) for each in members if not each.is_invited)
+    def rating_for(self, invitation: int) -> float | None:
+        """Returns the rating that the account of this invitation has, if there is one."""
+        keys = self._register.store.rows("select key from rated_invitations where number = ?", invitation)
+        accounts = itertools.starmap(self._decoded, self._rows.with_keys(key for (key,) in keys).items())
+        return next((each.rating_kw for each in accounts if each.invitation == invitation), None)
 
     def members(self, accounts: Sequence[Account]) -> list[Member]:
         register = self._register
@@ -181,7 +201,7 @@ class Accounts:
             dict.fromkeys([*account.agents, *(agent_of[number] for number in own if number in agent_of)])
             for account, own in zip(accounts, used, strict=True)
         ]
-        homes = {row[0]: Home(*row) for row in register.hosts.homes(itertools.chain(*agents))}
+        homes = {home.agent: home for home in register.hosts.homes(itertools.chain(*agents))}
 
         def member(place: int) -> Member:
             account, (count, number) = accounts[place], first_open[place]

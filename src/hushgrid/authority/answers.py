@@ -14,10 +14,16 @@ from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
-from cryptography.exceptions import UnsupportedAlgorithm
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
-from cryptography.x509 import DuplicateExtension, InvalidVersion, UnsupportedGeneralNameType
+from cryptography.x509 import (
+    DuplicateExtension,
+    InvalidVersion,
+    UnsupportedGeneralNameType,
+    load_der_x509_certificate,
+)
 
+from hushgrid.authority.accounts import Accounts
 from hushgrid.authority.certificates import Issued
 from hushgrid.authority.deployment import Deployment, opened
 from hushgrid.authority.register import Newcomer, Register
@@ -58,6 +64,8 @@ class _Applicant(NamedTuple):
     keys: PublicKeys
     grant: Grant | None
     """None in a renewal."""
+    has_earned: bool
+    """It has shown a certificate that this grant gave its key. A restored register may have forgotten."""
 
 
 def _decide(register: Register, applicant: _Applicant) -> Issued | Refusal | None:
@@ -69,9 +77,9 @@ def _decide(register: Register, applicant: _Applicant) -> Issued | Refusal | Non
             return Refusal("this invitation has been used. If that was not you, tell the board")
         if register.servers.has_revoked(grant.number):
             return Refusal("the board has withdrawn this invitation; ask it for a new one")
-        if time.time() > grant.expires_at:
+        if time.time() > grant.expires_at and not applicant.has_earned:
             return Refusal(grant.expired)
-        if grant.rating_kw > MAX_AGENT_KW:
+        if _rating_kw(register, grant) > MAX_AGENT_KW:
             return Refusal("this invitation gives the home no rating; ask the board for a new one")
         if grant.for_host is not None and not _has_a_home(register, grant.for_host):
             return Refusal("this invitation is for a home that the board has retired; ask it for a new one")
@@ -84,6 +92,11 @@ def _decide(register: Register, applicant: _Applicant) -> Issued | Refusal | Non
     if not _has_a_home(register, host.number):
         return Refusal("the board has retired this home")
     return standing[-1]
+
+
+def _rating_kw(register: Register, grant: Grant) -> float:
+    """The board may have given the member another rating since it sent that invitation."""
+    return Accounts(register).rating_for(grant.number) or grant.rating_kw
 
 
 def _has_a_home(register: Register, host: int) -> bool:
@@ -145,12 +158,13 @@ class Answerer:
         register, lifetime_s = deployment.register, self._days * _DAY_S
         due, newcomers = set(), {}
         for applicant in applicants:
-            decision, (keys, grant) = _decide(register, applicant), applicant
+            decision, (keys, grant, _) = _decide(register, applicant), applicant
             if isinstance(decision, Issued) and decision.expires_at - time.time() < lifetime_s / 2:
                 due.add(decision)
             elif grant and decision is None:
                 key = keys.signing.public_bytes_raw()
-                newcomers[key] = Newcomer(grant.number, key, keys.exchange, grant.rating_kw, grant.for_host)
+                rating_kw = _rating_kw(register, grant)
+                newcomers[key] = Newcomer(grant.number, key, keys.exchange, rating_kw, grant.for_host)
         if not (due or newcomers):
             return
         self._check_against_auditor(deployment)
@@ -216,4 +230,15 @@ def _read(sender: str, signed: bytes, authority: Ed25519PublicKey) -> _Applicant
         Request.check(signed, Ed25519PublicKey.from_public_bytes(grant.key) if grant else keys.signing)
     except Rejected:
         return _FORGED
-    return None if grant and sender != invited_name(grant.number) else _Applicant(keys, grant)
+    if grant and sender != invited_name(grant.number):
+        return None
+    return _Applicant(keys, grant, grant is not None and _has_earned(request.earned, grant, keys, authority))
+
+
+def _has_earned(shown: bytes, grant: Grant, keys: PublicKeys, authority: Ed25519PublicKey) -> bool:
+    try:
+        certificate = load_der_x509_certificate(shown)
+        authority.verify(certificate.signature, certificate.tbs_certificate_bytes)
+        return (certificate.serial_number, certificate.public_key()) == (grant.number, keys.signing)
+    except (InvalidSignature, *_UNREADABLE):
+        return False

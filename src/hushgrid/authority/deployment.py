@@ -12,7 +12,7 @@ DIR/nodes/broker-0/     all that one NATS server needs
 import contextlib
 import os
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from datetime import date
 from pathlib import Path
 from typing import Any, NamedTuple, get_args
@@ -41,7 +41,6 @@ from hushgrid.fleet.broker_servers import Server
 from hushgrid.fleet.chain_listing import ChainListing
 from hushgrid.fleet.directory import NO_INTERVAL, BadDirectory, Directory
 from hushgrid.fleet.directory.files import read_directory
-from hushgrid.fleet.directory.index import ANCESTORS
 from hushgrid.fleet.directory.parts import hash_of
 from hushgrid.fleet.identity import KEY_FILE
 from hushgrid.fleet.names import Peer, Role, peer_name
@@ -58,8 +57,6 @@ from hushgrid.transport.config import DIRECTORY_FILE
 _AUTHORITY_FOLDER = "authority"
 _SERVICE_FOLDER = "service"
 _SETTINGS_FILE = "settings.toml"
-_MOST_UNCONFIRMED = ANCESTORS // 2
-"""A node notices a version that was not made from its own, as long as it is within that one's ancestors."""
 
 
 class NewAgents(NamedTuple):
@@ -163,22 +160,22 @@ class Deployment:
         if answers:
             self._note_held(max(held.index.version for held in answers.values()))
             if self.may_be_behind:
-                store.note("backed_up_version", None)
                 store.note("was_recovered", True)
+                if self.have_missed_nothing(answers, store.fact("backed_up_at") or 0):
+                    store.note("backed_up_version", None)
         return [*answers]
 
-    def limit_the_unconfirmed(self) -> None:
-        """Call it before a change if no node answers. This register may be an old copy, and not know it.
+    def have_missed_nothing(self, answered: Collection[Peer], since: float) -> bool:
+        """Returns whether one of these nodes is sure to hold each change that was confirmed since then.
 
-        A register that is no backup, and has never heard from a node, has no limit.
+        Any one replica confirms a change, so all must have answered. One that has started since may have
+        lost its disk. No file beside the register is evidence, since it may come from a backup too.
         """
-        store = self.register.store
-        known = [each for each in (store.fact("confirmed_version"), store.fact("backed_up_version")) if each]
-        if known and self.register.version - max(known) >= _MOST_UNCONFIRMED:
-            raise BadInput(
-                f"nothing was signed, because no node has confirmed the last {_MOST_UNCONFIRMED} changes. "
-                f"Start the auditor, or run: hushgrid enroll {self.folder} recover"
-            )
+        replicas = sorted({*self.nodes("auditor")} - self.register.revoked_servers())
+        if not replicas or not set(replicas).issubset(answered):
+            return False
+        software = self.enquiry(replicas).software()
+        return all(each in software and time.time() - software[each].has_run_s <= since for each in replicas)
 
     @property
     def pending_accounts(self) -> set[str]:
@@ -197,14 +194,14 @@ class Deployment:
 
     @property
     def may_be_behind(self) -> bool:
-        """Returns whether this register came from a backup, and no node has answered it since."""
+        """Returns whether this register came from a backup, and no nodes have shown that it is whole."""
         return self.register.store.fact("backed_up_version") is not None
 
     @property
     def why_it_may_be_behind(self) -> str:
         return (
-            "this authority came from a backup, and no node has said whether that lacks a change. "
-            f"Start the auditor, or run: hushgrid enroll {self.folder} recover"
+            "this authority came from a backup, and the nodes have not shown that it lacks no change. "
+            f"Run: hushgrid enroll {self.folder} recover"
         )
 
     def _problem_with(self, peer: Peer, held: Held) -> str | None:

@@ -3,9 +3,12 @@
 import dataclasses
 import itertools
 import json
+import math
 import secrets
+import time
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -27,6 +30,16 @@ from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Index, Ints
 from hushgrid.system.errors import BadInput
 
 _AMONG = "in (select value from json_each(?))"
+
+
+class Home(NamedTuple):
+    agent: int
+    host: int
+    is_active: bool
+    enrolled_at: int
+    """It is in Unix seconds, or zero if the release that enrolled the home did not note that."""
+    retired_at: int
+    """It is zero likewise, and while the home is active."""
 
 
 class Hosts:
@@ -109,12 +122,13 @@ class Hosts:
         cells = (self.cells[cell] for cell in range(len(self.cells)))
         return {serial: host for members in cells for host, serial in members.revoked}
 
-    def homes(self, agents: Iterable[int]) -> Iterator[tuple[int, int, bool]]:
-        """Yields each of these that is or was a home, with its host and whether it is active."""
+    def homes(self, agents: Iterable[int]) -> Iterator[Home]:
+        """Yields each of these that is or was a home."""
+        columns = ["number", "host", "active", "enrolled_at", "retired_at"]
         for cell, own in self._agents_by_cell(np.fromiter(agents, np.int32)).items():
             table = self.cells[cell].agents
             rows = table[table["number"].searchsorted(own)]
-            yield from rows[~rows["generator"]][["number", "host", "active"]].tolist()
+            yield from map(Home._make, rows[~rows["generator"]][columns].tolist())
 
     def has_address(self, address: str) -> bool:
         return bool(self._store.rows("select 1 from hosts where address = ?", address))
@@ -193,9 +207,11 @@ class Hosts:
 
     def retire(self, agents: Index) -> list[int]:
         """Returns the host of each that was still active."""
+        sql = f"update agents set active = 0 where active and agent {_AMONG} returning agent, host"
+        retired = dict(self._store.rows(sql, json.dumps(agents.tolist())))
         self._change_agents(agents, active=False)
-        sql = f"update agents set active = 0 where active and agent {_AMONG} returning host"
-        return [host for (host,) in self._store.rows(sql, json.dumps(agents.tolist()))]
+        self._change_agents(np.array([*retired], np.int32), retired_at=math.ceil(time.time()))
+        return [*retired.values()]
 
     def rate(self, agents: Index, rating_kw: float) -> None:
         _require_ratings(np.array([rating_kw]))

@@ -157,7 +157,7 @@ def _with_named_homes(register: Register, sheet: Sheet, of_rows: list[Account]) 
     members = {key_of(each.account.account): each for each in accounts.members(accounts.all())}
     owners = {home.agent: each for each in members.values() for home in each.homes}
     named = (row.agent for row in sheet.rows if row.agent is not None)
-    is_active = {agent: active for agent, _, active in register.hosts.homes(named)}
+    is_active = {home.agent: home.is_active for home in register.hosts.homes(named)}
     entered = []
     for place, row in enumerate(sheet.rows):
         member, agent = members[key_of(of_rows[place].account)], row.agent

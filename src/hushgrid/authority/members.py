@@ -1,6 +1,8 @@
 """One cell's hosts and agents, as the authority changes them. They are stored as its roll and keys."""
 
 import dataclasses
+import math
+import time
 import zlib
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
@@ -41,8 +43,12 @@ AGENT = np.dtype(
         ("cohort", "i4"),
         ("rating_kw", "f8"),
         ("substation", "i4"),
+        ("enrolled_at", "u4"),
+        ("retired_at", "u4"),
     ]
 )
+_DATES = "enrolled_at", "retired_at"
+"""Each is in Unix seconds, rounded up. It is zero if that has not happened, or was not noted."""
 UNNUMBERED = 1 << 30
 """New agents count from here until they have a cell, from whose block they then get their numbers."""
 JOINS_NOTED = 256
@@ -76,6 +82,7 @@ class Members:
         agents["generator"] = generator
         agents["active"] = True
         agents["rating_kw"] = rating_kw
+        agents["enrolled_at"] = math.ceil(time.time())
         return cls(host_rows, agents, np.full((len(host), fees, 2), np.inf))
 
     @classmethod
@@ -96,6 +103,8 @@ class Members:
         agents["cohort"] = roll.cohort
         agents["rating_kw"] = np.inf if roll.rating_kw is None else roll.rating_kw
         agents["substation"] = 0 if roll.substation is None else roll.substation
+        for name, packed in zip(_DATES, notes.dates, strict=False):
+            agents[name] = unpack(packed, len(agents))
         hosts["joined_by"], hosts["joined_as"] = _first_joins(notes, roll, hosts["invitation"])
         limits_kw = np.full((len(agents), len(fees), 2), np.inf)
         for place, fee in enumerate(fees):
@@ -143,6 +152,7 @@ class Members:
             self.joined,
             zlib.compress((first ^ last).astype(SERIAL_TYPE).tobytes(), 1),  # zero until a box is replaced
             pack(self.hosts["joined_as"]),
+            tuple(pack(self.agents[name]) for name in _DATES),
         )
         return Keys(exchange_keys=self.hosts["key"].tobytes(), notes=msgspec.msgpack.encode(notes))
 

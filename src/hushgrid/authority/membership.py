@@ -40,18 +40,19 @@ def invite(
     deployment: Deployment, members: Sequence[Member], expires_at: float, ratings_kw: Sequence[float | None]
 ) -> Iterator[Invitation]:
     """Returns an invitation for each. If it has a home, the box that uses it takes the place of the old one,
-    and the home keeps its rating.
+    and the home keeps its rating. Otherwise a rating also holds for the invitations that were sent before.
 
     They are signed as they are read, which should be after the register is saved.
     """
     if not members:
         return iter(())
     inviter = Inviter(deployment, expires_at)
+    ratings_kw = [kw or each.invited_rating_kw for each, kw in zip(members, ratings_kw, strict=True)]
     homes = [
         (_NO_NEW_RATING_KW, each.home.host) if each.home else (deployment.settings.rating_of_a_home(kw), None)
         for each, kw in zip(members, ratings_kw, strict=True)
     ]
-    Accounts(deployment.register).note_invitations(members, expires_at)
+    Accounts(deployment.register).note_invitations(members, expires_at, ratings_kw)
     return (inviter.make(each.open_number, *home) for each, home in zip(members, homes, strict=True))
 
 

@@ -88,3 +88,5 @@ class CellNotes(msgspec.Struct, frozen=True, array_like=True):
     joined_by: bytes = b""
     joined_as: bytes = b""
     """By host: the invitation that enrolled it, and the agent that this gave. `Members` packs them."""
+    dates: tuple[bytes, ...] = ()
+    """By agent: when it was enrolled, and when it was retired. `Members` packs these too."""

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from hushgrid.authority.accounts import merged
+from hushgrid.authority.accounts import Accounts, merged
 from hushgrid.authority.certificates import Issued
 from hushgrid.authority.deployment import Deployment
 from hushgrid.authority.members import Members
@@ -22,13 +22,12 @@ from hushgrid.fleet.directory import FORMAT, NO_INTERVAL, BadDirectory, Director
 from hushgrid.fleet.directory.files import read_directory
 from hushgrid.fleet.directory.older_formats import open_flat
 from hushgrid.fleet.directory.parts import hash_of
+from hushgrid.fleet.directory.revoked_tokens import RevokedHosts, date_for
 from hushgrid.fleet.exchange import NO_KEY
 from hushgrid.fleet.identity import CERTIFICATE_FILE, read_issued
 from hushgrid.fleet.names import Peer, parse_peer, peer_name, peer_names
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.membership import KEPT_FILE
-
-_MOST_UNSEEN_JOINS = 64
 
 
 class Recovered(NamedTuple):
@@ -60,8 +59,7 @@ def recover(
     if all(directory.fleet.part for directory in held):
         lacking = "a host holds only its own cell's directory" if held else "no node answered"
         raise BadInput(f"{lacking}; copy a coordinator's {KEPT_FILE} here, and give it as --directory")
-    written = deployment.last_written()
-    own = [*filter(None, (register.directory, written))]
+    own = [*filter(None, (register.directory, deployment.last_written()))]
     newest, every = _furthest_from(_newest_whole(held), own, register), [*held, *own]
     last_interval = deployment.last_closed_interval(newest.chain)
     paths = [*deployment.folders.handed_out(), *certificates]
@@ -89,8 +87,7 @@ def recover(
     register.servers.change_charter(superseded_keys=tuple(sorted(superseded)))
     signed_at = newest.index.signed_at if newest.index else time.time()
     whole_until = max(signed_at, register.store.fact("backed_up_at") or 0)
-    has_the_auditors = not directories and _auditor_has_run_since(whole_until, deployment)
-    if not (has_the_auditors or written) and register.accounts.all():  # only those two get a change at once
+    if register.accounts.all() and (directories or not deployment.have_missed_nothing(answers, whole_until)):
         _note_lost_accounts(register, whole_until)
         register.store.note("whole_accounts", None)
     auditor_keys = register.servers.charter.auditor.record_keys
@@ -101,15 +98,8 @@ def recover(
     cut_off = books.without_standing_certificate()
     given = [Issued.of(read_issued(path, register.authority.certificate)) for path in certificates]
     forgotten = _retire_forgotten_hosts(deployment, given)
-    if deployment.has_brokers and not has_the_auditors:
-        _revoke_unseen_joins(register)
+    _revoke_unseen_joins(register)
     return Recovered(version, unlisted, needs_auditor_key, cut_off, forgotten)
-
-
-def _auditor_has_run_since(moment: float, deployment: Deployment) -> bool:
-    """A replica that has started since then may have been down as a change was made."""
-    replicas = deployment.enquiry(deployment.nodes("auditor")).software().values()
-    return any(time.time() - each.has_run_s <= moment for each in replicas)
 
 
 def _retire_forgotten_hosts(deployment: Deployment, given: list[Issued]) -> list[Peer]:
@@ -131,11 +121,14 @@ def _retire_forgotten_hosts(deployment: Deployment, given: list[Issued]) -> list
 def _revoke_unseen_joins(register: Register) -> None:
     """Until the next hand-over only the auditor knows of a join, and its disk may have been lost too.
 
-    So whatever was signed until now for the next hosts' numbers is revoked, before other homes get those.
+    So whatever was signed until now for any further host's number is revoked, before other homes get those.
     A forgotten home shows its invitation again, and gets a new certificate.
     """
-    numbers = range(register.hosts.count, register.hosts.count + _MOST_UNSEEN_JOINS)
-    register.servers.revoke((), {peer_name(Peer("host", number)): int(time.time()) + 1 for number in numbers})
+    earlier = register.servers.charter.revoked_hosts
+    latest = max([int(time.time()), *(each.before for each in earlier)])
+    own = RevokedHosts(register.hosts.count, latest + 1)
+    kept = (each for each in earlier if each.first < own.first)
+    register.servers.change_charter(revoked_hosts=(*kept, own))
 
 
 def _furthest_from(newest: Directory, own: list[Directory], register: Register) -> Directory:
@@ -161,11 +154,12 @@ def _go_on_from(newest: Directory, version: int, deployment: Deployment) -> None
     if deployment.held_back:  # their new key may not have left the disk that was lost
         deployment.touch(*deployment.nodes("auditor"))
     lost_from = register.accounts.catch_up(own.accounts_changes, notes.accounts_changes, own_until, merged)
+    Accounts(register).index_ratings(Accounts(register).all())
     if lost_from is not None:
         _note_lost_accounts(register, lost_from)
     store.note("was_recovered", True)
     store.note("backed_up_version", None)
-    store.note("confirmed_version", store.fact("confirmed_version") and version)
+    store.note("confirmed_version", version)
 
 
 def _note_lost_accounts(register: Register, lost_from: float) -> None:
@@ -245,7 +239,12 @@ class _Books:
 
     def revoke_by_date(self, last_interval: int) -> None:
         """Lists the serial numbers of those that a date revokes, and ends the keys that have none left."""
-        self._revoke(one for one in self._issued if 0 < one.signed_at < self._revoked_before.get(one.node, 0))
+        ranges = self._servers.charter.revoked_hosts
+
+        def date_of(node: str) -> int:
+            return max(self._revoked_before.get(node, 0), date_for(parse_peer(node), ranges))
+
+        self._revoke(one for one in self._issued if 0 < one.signed_at < date_of(one.node))
         in_use = _keys_in_use(self._servers.charter.record_keys)
         self._register.end_revoked_keys([one for one in self._issued if one.key in in_use], last_interval)
 

@@ -11,7 +11,7 @@ node's certificates are revoked by their date too.
 import contextlib
 import secrets
 import time
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple, Self
 
@@ -33,6 +33,7 @@ from hushgrid.fleet.directory.charter import Charter, open_charter
 from hushgrid.fleet.directory.drafts import Draft, sign_next
 from hushgrid.fleet.directory.held import open_bundle
 from hushgrid.fleet.directory.index import DirectoryIndex, open_index
+from hushgrid.fleet.directory.revoked_tokens import date_for
 from hushgrid.fleet.directory.roll import decode_keys, open_roll
 from hushgrid.fleet.exchange import NO_KEY
 from hushgrid.fleet.names import Peer, Role, parse_peer, peer_name
@@ -155,6 +156,7 @@ class Register:
         servers.change_notes(cell_sizes=tuple(each.size for each in hosts.cells.outlines))
         servers.change_notes(accounts_changes=self.accounts.noted_after(servers.notes.accounts_changes))
         servers.change_index(signed_at=time.time(), sample=hosts.sample())
+        unconfirmed = max(0, self.version - (self.store.fact("confirmed_version") or 0))
         draft = Draft(servers.charter, servers.index, hosts.drafts())
         last_index = b"" if self._signs_all else self.signed_index
         outdated = {row.roll for cell, row in enumerate(servers.index.cells) if cell in hosts.cells.grown}
@@ -164,7 +166,9 @@ class Register:
             return None if name in outdated else self.store.part(name)
 
         try:
-            self.store.put(sign_next(self.authority.key, draft, self.version + 1, last_index, last_part))
+            self.store.put(
+                sign_next(self.authority.key, draft, self.version + 1, last_index, last_part, unconfirmed)
+            )
         except ValueError as error:
             raise BadInput(str(error)) from error
         self._read()
@@ -303,7 +307,8 @@ class Register:
             hosts.update(
                 zip(self.hosts.add(np.array([each.rating_kw for each in homes]), 1), homes, strict=True)
             )
-        dates, now, joins = self._revoked_before(taken_over), int(time.time()), {}
+        dates = self._revoked_before([Peer("host", host) for host in hosts])
+        now, joins = int(time.time()), {}
         counter = max([self.version * _COUNTERS_A_VERSION, *(issued.counter for issued in replaced)]) + 1
         for host, (serial, key, exchange_key, *_) in hosts.items():
             name = peer_name(Peer("host", host))
@@ -395,13 +400,15 @@ class Register:
         ended = {one.key for one in certificates if all(map(self.is_revoked, self.issued.with_key(one.key)))}
         self.servers.end_record_keys(lambda key: key.public in ended, last_interval)
 
-    def _revoked_before(self, peers: Iterable[Peer]) -> dict[str, int]:
+    def _revoked_before(self, peers: Collection[Peer]) -> dict[str, int]:
         """Returns dates by name, which include those of these nodes."""
         dates = dict(self.servers.charter.revoked_before)
         for cell in self.hosts.by_cell(peer.number for peer in peers if peer.role == "host"):
             for host, at in self.hosts.cells[cell].revoked_before.items():
                 name = peer_name(Peer("host", host))
                 dates[name] = max(at, dates.get(name, 0))
+        for peer in peers if (ranges := self.servers.charter.revoked_hosts) else ():
+            dates[peer_name(peer)] = max(date_for(peer, ranges), dates.get(peer_name(peer), 0))
         return dates
 
 

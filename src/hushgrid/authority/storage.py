@@ -37,6 +37,8 @@ known to hold; and the keys of the accounts that have changed since a node last 
 _SCHEMA_VERSION = 3
 """Version 1 had no accounts. Those of version 2 are read as they are."""
 _ACCOUNTS = "create table if not exists accounts(key text primary key, account blob)"
+_RATED = "create table if not exists rated_invitations(number integer primary key, key text)"
+"""It needs no new version of the schema, since releases that don't know of it leave it alone."""
 _SCHEMA = f"""
     pragma user_version = {_SCHEMA_VERSION};
     create table facts(name text primary key, value);
@@ -46,6 +48,7 @@ _SCHEMA = f"""
     create index hosts_by_address on hosts(address) where address is not null;
     create table agents(agent integer primary key, host integer, active integer);
     {_ACCOUNTS};
+    {_RATED};
     create table revoked(serial integer primary key);
     create table certificates(
         role text, number integer, place integer, serial integer, key blob, expires_at real,
@@ -89,6 +92,7 @@ class Store:
             raise BadInput(f"{path}: it is from a later release, or damaged; upgrade hushgrid, or restore it")
         if path.stat().st_size <= _MOST_BYTES_ALWAYS_CHECKED:
             store.check()
+        store.rows(_RATED)
         return store
 
     def close(self) -> None:

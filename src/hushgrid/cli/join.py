@@ -96,7 +96,7 @@ def main(arguments: argparse.Namespace) -> int:
     config = load_config(folder / CONFIG_FILE, HostConfig)
     print(f"Joined as {peer_name(config.peer)}. {folder / KEY_FILE} never leaves this machine.", flush=True)
     if (folder / INVITATION_FILE).exists():
-        print("That is pending until the agent has its first record. If need be, it joins again by itself.")
+        print("That is pending until a record counts its bid. If need be, it joins again by itself.")
     print(asyncio.run(_check_connection(config, arguments.wait_s)))
     if had_file:
         print(f"Kept {folder / HOME_FILE} as it was.")

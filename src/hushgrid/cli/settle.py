@@ -75,7 +75,10 @@ def _settle(arguments: argparse.Namespace, out: Path) -> str:
     calendar = arguments.zone or deployment.calendar
     month = calendar.month(arguments.month) if arguments.zone else fitted
     counted = attendance(members, map(ledgers.read, arguments.ledger), month)
-    if (gaps := [*ledgers.lacking(month, arguments.month)]) and not arguments.so_far:
+    gaps = [*ledgers.lacking(month, arguments.month)]
+    if counted.is_open and not gaps:
+        gaps = [f"the ledger ends within the last event of {arguments.month}. Ask for a later export"]
+    if gaps and not arguments.so_far:
         raise BadInput("\n".join([*gaps, "For a look at the credits meanwhile, give --so-far"]))
 
     rows, total = [], Decimal("0.00")

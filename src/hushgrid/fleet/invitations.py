@@ -137,12 +137,13 @@ class Request(msgspec.Struct, frozen=True, array_like=True):
     signing_request: bytes
     signed_grant: bytes
     """Empty in a renewal."""
+    earned: bytes = b""
+    """The certificate, in DER, that the invitation has already given this key. It shows a timely use."""
 
     @classmethod
-    def make(cls, key: Ed25519PrivateKey, invitation: Invitation | None = None) -> bytes:
-        request = cls(
-            secrets.token_bytes(16), request_pem(key), invitation.signed_grant if invitation else b""
-        )
+    def make(cls, key: Ed25519PrivateKey, invitation: Invitation | None = None, earned: bytes = b"") -> bytes:
+        signed_grant = invitation.signed_grant if invitation else b""
+        request = cls(secrets.token_bytes(16), request_pem(key), signed_grant, earned)
         return _sign(invitation.private_key if invitation else key, _REQUEST, request)
 
     @classmethod

@@ -105,6 +105,8 @@ class Membership(Verifier, Protocol):
 
     holds_records: bool
     """A host sets this, and says it to the coordinators that it calls."""
+    was_counted: bool
+    """A host sets this once a fresh record counts its own bid, which shows that the servers list its key."""
 
     @property
     def key_problem(self) -> str | None:

@@ -94,6 +94,7 @@ class FileMembership(ListedKeys):
         self._recent: deque[Mapping[bytes, bytes]] = deque(maxlen=_RECENT_DIRECTORIES)
         """The parts of a server's last few directories, which others may still be fetching."""
         self.holds_records = False
+        self.was_counted = False
         self._revoked_by_version = 0
         self._highest_caller = self._highest_holder = -1
         """Of the hosts that were turned away as unlisted, and of those among them that hold records."""

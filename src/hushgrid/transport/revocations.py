@@ -35,7 +35,14 @@ from hushgrid.fleet.directory import BadDirectory
 from hushgrid.fleet.directory.bundle import Find
 from hushgrid.fleet.directory.index import DirectoryIndex
 from hushgrid.fleet.directory.parts import hash_of
-from hushgrid.fleet.directory.revoked_tokens import OF_THE_CHARTER, Place, open_page, unchecked_page
+from hushgrid.fleet.directory.revoked_tokens import (
+    OF_THE_CHARTER,
+    Place,
+    RevokedHosts,
+    date_for,
+    open_page,
+    unchecked_page,
+)
 from hushgrid.fleet.directory.roll import decode_keys
 from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.system.errors import Rejected
@@ -152,6 +159,7 @@ class KeptPages:
         self._urgency = dict.fromkeys(map(key_in, access.revoked_in_config), (False, 0))
         """By user: whether it is a server, and the version of the page that first listed it."""
         self._revoked_before: dict[str, int] = {}
+        self._revoked_hosts: set[RevokedHosts] = set()
         self.file.load(self._read)
 
     def __contains__(self, user: str) -> bool:
@@ -163,6 +171,8 @@ class KeptPages:
     def outdated_by(self, tags: Mapping[str, int]) -> int | None:
         """Returns the date that revokes a token with these tags, if one does. One tag names its node."""
         before = max((self._revoked_before.get(f"{tag}-{n}", 0) for tag, n in tags.items()), default=0)
+        if "host" in tags:
+            before = max(before, date_for(Peer("host", tags["host"]), self._revoked_hosts))
         return before if 0 < tags.get("signed", 0) < before else None
 
     def foremost(self) -> list[str]:
@@ -179,6 +189,7 @@ class KeptPages:
             self._urgency.setdefault(user, (page.place.cell == OF_THE_CHARTER, page.version))
         for node, at in page.revoked_before:
             self._revoked_before[node] = max(at, self._revoked_before.get(node, 0))
+        self._revoked_hosts.update(page.revoked_hosts)
         return True
 
     def save(self) -> None:

@@ -7,11 +7,13 @@ import math
 import sys
 import time
 from collections.abc import Iterable, Sequence
+from datetime import UTC, datetime
 from pathlib import Path
 
 from hushgrid.authority import membership
 from hushgrid.authority.accounts import Accounts, Member, key_of
 from hushgrid.authority.deployment import Deployment, opened
+from hushgrid.authority.hosts import Home
 from hushgrid.authority.member_sheet import enter, read_accounts, read_sheet
 from hushgrid.authority.register import Register
 from hushgrid.cli.enroll import overview, witnesses
@@ -24,7 +26,7 @@ from hushgrid.system.errors import BadInput
 
 _LISTED = (
     "account", "name", "bus", "enrolled_kw", "state", "host", "agent", "earlier_agents", "earlier_kw",
-    "invitation", "later_kw", "pending",
+    "invitation", "later_kw", "pending", "home_dates",
 )  # fmt: skip
 
 
@@ -48,7 +50,9 @@ def invite_from(arguments: argparse.Namespace) -> None:
         members = Accounts(register).members(entered.accounts)
         rows = [row for row, member in enumerate(members) if membership.is_yet_to_join(member)]
         invited = [members[row] for row in rows]
-        ratings_kw = [sheet.ratings_kw[row] or arguments.rating_kw for row in rows]
+        ratings_kw = [
+            sheet.ratings_kw[row] or arguments.rating_kw or members[row].invited_rating_kw for row in rows
+        ]
         if any(sheet.ratings_kw) and None in ratings_kw and math.isinf(deployment.settings.home_rating_kw):
             sheet.table.refuse(rows[ratings_kw.index(None)], "it has no fuse or rating_kw: fill one in")
         invitations = membership.invite(deployment, invited, expires_at, ratings_kw)
@@ -184,6 +188,12 @@ def _earlier_agents(member: Member) -> str:
     return " ".join(str(home.agent) for home in member.homes if not home.is_active)
 
 
+def _dates(home: Home) -> str:
+    dates = {"from": home.enrolled_at, "until": home.retired_at}
+    spelled = (f" {word} {datetime.fromtimestamp(at, UTC).isoformat()}" for word, at in dates.items() if at)
+    return f"{home.agent}{''.join(spelled)}"
+
+
 def _listed(member: Member, month: str, calendar: Calendar, pending: set[str]) -> list[object]:
     account, home = member.account, member.home
     figures = account.kw_from(calendar).items()
@@ -195,6 +205,7 @@ def _listed(member: Member, month: str, calendar: Calendar, pending: set[str]) -
         f"hushgrid-{member.open_number}" if member.is_invited else "",
         ", ".join(f"{kw} from {since}" for since, kw in figures if since > month),
         "yes" if key_of(account.account) in pending else "",
+        ", ".join(_dates(home) for home in member.homes if home.enrolled_at or home.retired_at),
     ]
 
 

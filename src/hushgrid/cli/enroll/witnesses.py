@@ -9,7 +9,6 @@ from hushgrid.transport.config import DIRECTORY_FILE
 
 def check_against_nodes(deployment: Deployment) -> None:
     if not deployment.check_against_nodes():
-        deployment.limit_the_unconfirmed()
         version = deployment.register.version
         print(
             f"Warning: no node answered, so nothing confirms that version {version} is the newest. "

@@ -9,6 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from hushgrid.fleet.chain_listing import ChainListing
 from hushgrid.fleet.directory import parts
 from hushgrid.fleet.directory.parts import FORMAT, MAX_CELLS, Count
+from hushgrid.fleet.directory.revoked_tokens import RevokedHosts
 from hushgrid.fleet.exchange import KEY_BYTES, NO_KEY, ExchangeKey
 from hushgrid.fleet.fleet import LoweredShare
 from hushgrid.market.events import Programme
@@ -125,6 +126,8 @@ class Charter(msgspec.Struct, frozen=True, array_like=True, kw_only=True):
     """Each is a coordinator's or a replica's name, and a place among its keys. See `ledger_access`."""
     homes_with: tuple[tuple[str, Count], ...] = ()
     """As `Fleet.homes_with`. An auditor that does not know of it goes by the homes' own word."""
+    revoked_hosts: tuple[RevokedHosts, ...] = ()
+    """Each recovery adds one, since it can't tell how many joins were forgotten."""
 
     def __post_init__(self) -> None:
         floor, cap = self.price_floor, self.price_cap

@@ -45,11 +45,17 @@ class Draft(NamedTuple):
 
 
 def sign_next(
-    key: Ed25519PrivateKey, draft: Draft, version: int, last_index: bytes = b"", find: Find = lambda _: None
+    key: Ed25519PrivateKey,
+    draft: Draft,
+    version: int,
+    last_index: bytes = b"",
+    find: Find = lambda _: None,
+    unconfirmed: int = 0,
 ) -> Bundle:
     """Returns the signed index, with the parts that the last one did not name.
 
     A part of the last index that `find` does not give counts as changed. Raises `ValueError` for a bad draft.
+    No node is known to hold the last `unconfirmed` versions.
     """
     public = key.public_key()
     last = open_index(last_index, public) if last_index else DirectoryIndex()
@@ -94,6 +100,7 @@ def sign_next(
         signed_charter = sign_charter(
             replace(charter, roll_versions=tuple(row.version for row in cells)), key
         )
+    follows_the_last = bool(last_index) and version == last.version + 1
     index = replace(
         draft.head,
         version=version,
@@ -103,9 +110,15 @@ def sign_next(
         is_divided=is_divided,
         cells=cells,
         revoked_tokens=sign_pages(
-            key, OF_THE_CHARTER, charter.revoked, version, last.revoked_tokens, charter.revoked_before
+            key,
+            OF_THE_CHARTER,
+            charter.revoked,
+            version,
+            last.revoked_tokens,
+            charter.revoked_before,
+            charter.revoked_hosts,
         ),
-        ancestors=ancestors_after(last_index, last) if last_index and version == last.version + 1 else b"",
+        ancestors=ancestors_after(last_index, last, unconfirmed) if follows_the_last else b"",
     )
     index = replace(index, cells=placed(index, last))
     made[index.charter] = signed_charter

@@ -16,6 +16,7 @@ from hushgrid.fleet.directory.bundle import Bundle, Find
 from hushgrid.fleet.directory.charter import AuditorListing, Charter, RecordKey, open_charter
 from hushgrid.fleet.directory.index import DirectoryIndex, open_index
 from hushgrid.fleet.directory.parts import FORMAT, BadDirectory, as_bad_directory, hash_of
+from hushgrid.fleet.directory.revoked_tokens import date_for
 from hushgrid.fleet.directory.roll import KEY_START_BYTES, Keys, Roll, decode_keys, open_roll
 from hushgrid.fleet.exchange import KEY_BYTES, NO_KEY
 from hushgrid.fleet.fleet import Fleet
@@ -198,7 +199,7 @@ class Directory:
             cell = self.cell_of(credential.peer.number)
             lists.append((cell.revoked, cell.revoked_before))
         name = peer_name(credential.peer)
-        return any(
+        return credential.signed_at < date_for(credential.peer, self.charter.revoked_hosts) or any(
             credential.serial in serials or credential.signed_at < dates.get(name, 0)
             for serials, dates in lists
         )

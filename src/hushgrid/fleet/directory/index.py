@@ -10,7 +10,7 @@ from hushgrid.fleet.directory.parts import FORMAT, MAX_CELLS, NO_HASH, AgentCoun
 from hushgrid.system.addresses import parse_address
 
 _ANCESTOR_BYTES = 8
-ANCESTORS = 64
+_LEAST_ANCESTORS = 64
 
 
 class CellRow(msgspec.Struct, frozen=True, array_like=True, kw_only=True, gc=False):
@@ -89,9 +89,14 @@ class DirectoryIndex(msgspec.Struct, frozen=True, array_like=True, kw_only=True)
         return self.ancestors.startswith(hash_of(signed)[:_ANCESTOR_BYTES], start)
 
 
-def ancestors_after(signed: bytes, index: DirectoryIndex) -> bytes:
-    """Returns those of the version that follows this index."""
-    return (hash_of(signed)[:_ANCESTOR_BYTES] + index.ancestors)[: _ANCESTOR_BYTES * ANCESTORS]
+def ancestors_after(signed: bytes, index: DirectoryIndex, unconfirmed: int) -> bytes:
+    """Returns those of the version that follows this index.
+
+    They reach back past the `unconfirmed` versions, which no node is known to hold. An old copy of the
+    authority can have forked only within those, so a node notices however many that copy signs.
+    """
+    kept = _LEAST_ANCESTORS + unconfirmed
+    return (hash_of(signed)[:_ANCESTOR_BYTES] + index.ancestors)[: _ANCESTOR_BYTES * kept]
 
 
 def sign_index(index: DirectoryIndex, authority: Ed25519PrivateKey) -> bytes:

@@ -5,7 +5,7 @@ So the keys are listed beside each cell's keys, for its roll, and in the index, 
 the NATS operator, which every server's config names already.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -14,6 +14,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from hushgrid.fleet.broker_keys import operator_key, user_key
 from hushgrid.fleet.directory import parts
 from hushgrid.fleet.directory.parts import FORMAT, Count
+from hushgrid.fleet.names import Peer
 
 OF_THE_CHARTER = -1
 """It stands in place of a cell's number."""
@@ -27,6 +28,20 @@ class Place(NamedTuple):
     page: int
 
 
+class RevokedHosts(NamedTuple):
+    """Revokes all that was signed `before` that Unix time, for the host `first` and for each higher one."""
+
+    first: Count
+    before: int
+
+
+def date_for(peer: Peer, ranges: Iterable[RevokedHosts]) -> int:
+    """Returns the time before which these revoke all of that node's certificates, or zero."""
+    return max(
+        (each.before for each in ranges if peer.role == "host" and peer.number >= each.first), default=0
+    )
+
+
 class Page(msgspec.Struct, frozen=True, array_like=True):
     format: int
     place: Place
@@ -37,6 +52,8 @@ class Page(msgspec.Struct, frozen=True, array_like=True):
     users: tuple[bytes, ...]
     revoked_before: tuple[tuple[str, int], ...] = ()
     """As in the charter. It ends the tokens that a restored authority has forgotten."""
+    revoked_hosts: tuple[RevokedHosts, ...] = ()
+    """So does this."""
 
 
 def sign_pages(
@@ -46,21 +63,24 @@ def sign_pages(
     version: int,
     last: Sequence[bytes],
     revoked_before: Sequence[tuple[str, int]] = (),
+    revoked_hosts: tuple[RevokedHosts, ...] = (),
 ) -> tuple[bytes, ...]:
     """Returns the pages that follow `last`. One that is no longer needed stays, empty, to replace itself."""
     pages = []
-    for number, at in enumerate(
-        range(0, max(len(serials), len(revoked_before), PAGE_TOKENS * len(last)), PAGE_TOKENS)
-    ):
+    entries = max(len(serials), len(revoked_before), len(revoked_hosts), PAGE_TOKENS * len(last))
+    for number, at in enumerate(range(0, entries, PAGE_TOKENS)):
         own = serials[at : at + PAGE_TOKENS]
         serials_hash = parts.hash_of(b" ".join([b"%d" % serial for serial in own]))
-        dates = tuple(revoked_before[at : at + PAGE_TOKENS])
+        dates = tuple(revoked_before[at : at + PAGE_TOKENS]), revoked_hosts[at : at + PAGE_TOKENS]
         before = unchecked_page(last[number]) if number < len(last) else None
-        if before and (before.serials_hash, before.revoked_before) == (serials_hash, dates):
+        if before and (before.serials_hash, before.revoked_before, before.revoked_hosts) == (
+            serials_hash,
+            *dates,
+        ):
             pages.append(last[number])
             continue
         users = tuple(user_key(authority, serial) for serial in own)
-        page = Page(FORMAT, Place(cell, number), version, serials_hash, users, dates)
+        page = Page(FORMAT, Place(cell, number), version, serials_hash, users, *dates)
         pages.append(parts.sign(_KIND, page, operator_key(authority)))
     return tuple(pages)
 

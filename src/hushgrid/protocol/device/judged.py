@@ -104,6 +104,11 @@ class Judged(NamedTuple):
             return agents[:0]
         return agents[(agents < self.frozen.enrolled_below) & ~among(agents, self.frozen.unsound)]
 
+    def counts_any_of(self, agents: Index) -> bool:
+        """Returns whether the record counts a bid that this host made for one of these agents."""
+        lists, able = self.record.lists, self.able_to_follow(agents)
+        return lists is not None and bool(are_in(lists.participants, able).any())
+
     def followers(self, setpoints: Setpoints, agents: Index) -> Index:
         """Returns who followed the record, by its setpoints. An agent with no device has none to show that.
 

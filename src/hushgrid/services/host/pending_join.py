@@ -1,5 +1,6 @@
-"""A join is pending until the home has had a record, which shows that a coordinator lists it.
+"""A join is pending until a fresh record counts this box's own bid, which shows that a coordinator lists it.
 
+Merely being sent records shows nothing, since another box may have the same number.
 Until then only the authority and the auditor may know of it, and they may share a machine. So the home keeps
 its invitation, and shows it again now and then. A board that has forgotten the home then enrols it anew.
 """
@@ -10,7 +11,6 @@ import random
 from pathlib import Path
 
 from cryptography import x509
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.fleet.authority import counter_of
 from hushgrid.fleet.broker_access import TOKEN_FILE, answer_subject
@@ -37,14 +37,14 @@ log = logging.getLogger(__name__)
 
 
 async def until_confirmed(config: HostConfig, membership: FileMembership) -> None:
-    """Ends with the first record. If the home is enrolled anew, it stops the node, to be started again."""
+    """Ends once it is confirmed. If the home is enrolled anew, it stops the node, to be started again."""
     path = config.keys / INVITATION_FILE
     wait_s = _FIRST_WAIT_PERIODS * (config.timetable.period_s or NOMINAL_PERIOD_S)
     while path.exists() and not membership.must_stop:
         await asyncio.sleep(random.uniform(0.5, 1) * wait_s)
         wait_s = min(2 * wait_s, _LONGEST_WAIT_S)
         try:
-            if membership.holds_records:
+            if membership.was_counted:
                 path.unlink()
             else:
                 await _show_again(path, config, membership)
@@ -53,10 +53,10 @@ async def until_confirmed(config: HostConfig, membership: FileMembership) -> Non
 
 
 async def _show_again(path: Path, config: HostConfig, membership: FileMembership) -> None:
-    answer = await _ask(Invitation.parse(path.read_text(errors="replace")), membership.identity.key)
+    answer = await _ask(Invitation.parse(path.read_text(errors="replace")), membership)
     if not isinstance(answer, Credentials):
         raise BadInput(answer.reason if answer else "the enrolment service did not answer")
-    if not membership.holds_records and _is_enrolled_anew(answer, config, membership):
+    if not membership.was_counted and _is_enrolled_anew(answer, config, membership):
         _take_up(answer, config)
         membership.must_stop = f"the board has enrolled this home anew, as host-{answer.host}; start it again"
 
@@ -72,10 +72,11 @@ def _is_enrolled_anew(given: Credentials, config: HostConfig, membership: FileMe
     return is_void or directory.conflict_with(membership.directory) is not None
 
 
-async def _ask(invitation: Invitation, key: Ed25519PrivateKey) -> Credentials | Refusal | None:
+async def _ask(invitation: Invitation, membership: FileMembership) -> Credentials | Refusal | None:
     name, context = invited_name(invitation.grant.number), trusting(invitation.broker_authority)
     with Visit(invitation.brokers, lambda: (context, invitation.token), answer_subject(name)) as visit:
-        request = Request.make(key, invitation)
+        key = membership.identity.key
+        request = Request.make(key, invitation, membership.certificate)
         return await visit.ask(name, request, invitation.authority_key, key, _ANSWER_WITHIN_S)
 
 

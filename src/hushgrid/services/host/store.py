@@ -175,6 +175,8 @@ class Store:
         with self._entries.put_off(not is_last_queued and not job.is_for_devices):
             self._save_what_was_not_taken()
             judged = self._judge(record)
+            if not self._membership.was_counted:
+                self._membership.was_counted = judged.counts_any_of(job.agents)
             if job.fresh_until.has_passed(self._senses):
                 with self._entries.together():
                     try:
