@@ -95,6 +95,7 @@ They also list some faults that have no file here.
 | [K59](K59-large-packets-and-a-short-deadline.md) | Lost large packets to etcd cost an interval with a short deadline | partly fixed |
 | [N12](N12-idle-charger-counts-as-cover.md) | a home with no meter and only an idle charger counts as cover | partly fixed |
 | [N894](N894-a-huge-batch-takes-the-cover.md) | a huge batch of new homes left the others with no cover | partly fixed |
+| [KN3](KN3-a-forgotten-home-with-an-expired-invitation.md) | a forgotten home could not join again once its invitation had expired | partly fixed |
 
 ## Closed
 
@@ -663,6 +664,12 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N1026](N1026-a-switch-with-an-old-leader.md) | a switch of protocol was signed while the leader could not speak it | fixed |
 | [N1051](N1051-a-revoked-coordinator-that-was-down.md) | a revoked coordinator that was down got stale records signed | fixed |
 | [N1300](N1300-a-ven-beside-an-older-auditor.md) | a coordinator with a VEN got no record from an auditor of 0.3.0 | fixed |
+| [OP4](OP4-late-stale-records-paid-the-wrong-member.md) | late stale records paid the wrong member | fixed |
+| [OP6](OP6-recover-hid-lost-accounts.md) | `recover` hid that confirmed changes to accounts were lost | fixed |
+| [OP1](OP1-a-new-box-was-confirmed-too-early.md) | a member's new box was confirmed too early | fixed |
+| [OP8](OP8-two-homes-got-one-number.md) | two homes held good certificates for one host | fixed |
+| [OP3](OP3-an-invitation-kept-its-old-rating.md) | an unused invitation kept its old rating | fixed |
+| [KN4](KN4-an-early-copy-outran-the-ancestors.md) | nodes accepted a directory that lacked an earlier change | fixed |
 
 ## Suspected, and tried without harm
 
