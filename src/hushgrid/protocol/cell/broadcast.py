@@ -20,6 +20,7 @@ from hushgrid.protocol.step import Context, Send
 
 _NOTICES = 3
 """With 1% of messages lost, some home of 400,000 loses its record and all of these once in 250 intervals."""
+_HARDLY_ANY = 7  # hosts are missing for each that has answered
 
 
 class Broadcast:
@@ -34,7 +35,7 @@ class Broadcast:
         """Those of them that were absent from the pass."""
         self.answered: set[int] = set()
         self._asks: Counter[int] = Counter()
-        self.acted_at = context.now()
+        self.acted_at = self._answered_at = context.now()
         """When the last of those that have answered acted."""
         self._quiet_until = self.acted_at + quiet_s
         self._late_at = self._quiet_until + quiet_s + patience_s
@@ -67,6 +68,7 @@ class Broadcast:
             return
         self.forget(host)
         self.answered.add(host)
+        self._answered_at = self._context.now()
         self.acted_at = max(self.acted_at, acted_at)
         if self._is_a_crowd:
             missing = len(self.missing) - len(self._absent)
@@ -82,6 +84,11 @@ class Broadcast:
     def is_under_way(self) -> bool:
         """Returns whether the missing are still in time. Nothing that can wait goes ahead of them."""
         return bool(self.missing) and self._context.now() < self._late_at
+
+    def is_unanswered(self) -> bool:
+        """Returns whether hardly any host of the pass has answered, and no other has for long."""
+        is_long = self._context.now() > max(self._quiet_until, self._answered_at) + timeouts.REDIAL_S
+        return is_long and len(self.missing) - len(self._absent) > _HARDLY_ANY * len(self.answered)
 
     def has_had_its_time(self) -> bool:
         """Returns whether every host has answered, or has been late for a patience."""

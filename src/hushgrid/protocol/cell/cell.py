@@ -221,6 +221,11 @@ class Cell:
             is_held_up=bool(self._work and self._summing and self._summing.is_held_up),
         )
 
+    @property
+    def awaits_the_auditor(self) -> bool:
+        played = self._summing.current if self._summing and self._work else None
+        return played is not None and played.book.awaits_the_seals
+
     def health(self) -> m.HostsHealth:
         cell, delivery = self._fleets[-1], self.delivery
         in_doubt = (self._carrying - self._attendance.connected).union(

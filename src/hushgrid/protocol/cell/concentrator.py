@@ -171,7 +171,10 @@ class Concentrator:
     def _state_of(self, number: int, with_health: bool) -> m.CellState:
         """The leader is asked only for the records that are not on the shelf."""
         cell = self.cells[number]
-        state = cell.state(with_health)
+        is_cut_off = self.route_to(number).is_cut or cell.delivery.newest.is_unanswered()
+        state = replace(
+            cell.state(with_health), awaits_the_auditor=cell.awaits_the_auditor, is_cut_off=is_cut_off
+        )
         if self._orders and state.health and number not in self._orders.one_by_one:
             state = replace(state, health=replace(state.health, receipts=bundle(state.health.receipts)))
         first = state.wants_records_from

@@ -78,6 +78,12 @@ class ProofBook:
         self._wanted: tuple[bytes, bool] | None = None
         self._seals: SealsOfASet | None = None
         self._unanswered_since = math.inf
+        self._awaited_since = math.inf
+
+    @property
+    def awaits_the_seals(self) -> bool:
+        """An answer that only lists the proofs which it lacks does not end that."""
+        return self._context.now() > self._awaited_since + timeouts.AUDITOR_ANSWERS_WITHIN_S
 
     @property
     def is_auditor_away(self) -> bool:
@@ -162,10 +168,12 @@ class ProofBook:
     def seals(self, participants: bytes, one_by_one: bool = False) -> Work[SealsOfASet]:
         """Returns the auditor's commitments to their seals, once a replica has all their proofs."""
         self.expect(participants, one_by_one)
+        self._awaited_since = self._context.now()
         while self._seals is None:
             if self._context.now() >= self._resend.due_at:
                 self._ask_for_seals()
             yield
+        self._awaited_since = math.inf
         self._wanted = None  # a replica may have lost the proofs by the next time
         return self._seals
 

@@ -36,10 +36,8 @@ class Lateness:
         self._since = self._now()
 
     def tick(self) -> None:
-        """A cell that is held up and hears no host may do better at another concentrator."""
-        if self._now() < self._grace_ends_at and (held_up := self._cells.held_up()):
+        if self._now() < self._grace_ends_at and self._cells.held_up():
             self.start_again()
-            self._cells.pass_on_the_unheard(held_up)
 
     def back_by(self) -> float:
         """Returns until when the hosts that an outage took are waited for."""

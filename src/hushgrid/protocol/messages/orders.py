@@ -232,6 +232,10 @@ class CellState(msgspec.Struct, frozen=True, array_like=True):
     """For how long it has waited for a word from any of its hosts."""
     is_held_up: bool = False
     """It waits for the auditor, or for hosts that may be changing brokers. That does not make it late."""
+    awaits_the_auditor: bool = False
+    """Its total lacks only the auditor's answer to its proofs."""
+    is_cut_off: bool = False
+    """No broker has worked for about `REDIAL_S`, or hardly a host has answered a record for so long."""
 
 
 class CellStates(BaseMessage, frozen=True, tag="CellStates"):
