@@ -64,10 +64,10 @@ def announce(plan):
 
 
 class Host(NodeRuntime):
-    def __init__(self, net, stack, peer=HOST_0, **changes):
+    def __init__(self, net, stack, peer=HOST_0, listener=None, **changes):
         super().__init__(config := config_of(net.made, peer, **changes))
         self.heard = []
-        self._attach(net.loop, FileMembership(config), None, stack)
+        self._attach(net.loop, FileMembership(config), listener, stack)
         self._node = SimpleNamespace(
             receive=lambda peer, _: self.heard.append(peer),
             connected=print,

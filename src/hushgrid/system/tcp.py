@@ -6,10 +6,13 @@ a dead machine or a cut path ends a link, or a peer that leaves its full buffer 
 
 import asyncio
 import contextlib
+import fcntl
 import ipaddress
 import socket
 import ssl
 import struct
+import sys
+import termios
 from pathlib import Path
 
 from hushgrid.system import lookups
@@ -55,6 +58,11 @@ def silent_for_s(tcp: socket.socket) -> float | None:
     except OSError:
         return None
     return float(silent_ms) / 1000 if state == _ESTABLISHED else None
+
+
+def unacknowledged_bytes(tcp: socket.socket) -> int:
+    """Returns how many of those that were written to it the peer's machine has yet to confirm."""
+    return int.from_bytes(fcntl.ioctl(tcp, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
 
 
 def default_listen(advertised: str) -> tuple[str, int]:

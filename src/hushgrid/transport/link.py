@@ -21,7 +21,7 @@ from typing import Protocol
 from hushgrid.fleet.identity import HOLDS_RECORDS, SPEAKS, is_the_authority, read_credential
 from hushgrid.fleet.names import Credential, Peer
 from hushgrid.system.errors import Rejected
-from hushgrid.system.tcp import silent_for_s
+from hushgrid.system.tcp import silent_for_s, unacknowledged_bytes
 from hushgrid.transport import framing
 from hushgrid.transport.fetching import MOST_FRAME_BYTES
 from hushgrid.transport.peers import REPORT_EVERY_CPU_S
@@ -96,6 +96,11 @@ class Link:
         """Returns the newest that both ends speak, or zero if they share none."""
         number = (self._tls.selected_alpn_protocol() or "").partition(SPEAKS)[2]
         return int(number or 0)
+
+    @property
+    def is_sending(self) -> bool:
+        """Whether anything that it was given has yet to reach the peer's machine."""
+        return bool(self._queue or self._unsent or (self._tcp and unacknowledged_bytes(self._tcp)))
 
     def was_used_within(self, seconds: float) -> bool:
         """Returns whether the peer is still connected, and has sent frames so lately, read or not."""

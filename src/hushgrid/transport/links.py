@@ -106,6 +106,9 @@ class Links:
         else:
             link.send(frame, limit_bytes + (PROOFS_QUEUE_BYTES if peer.role == "auditor" else QUEUE_BYTES))
 
+    def is_congested(self, host: Peer) -> bool:
+        return host in self._answered and self._answered[host].is_sending
+
     def prepare(self, peers: Iterable[Peer], callers: Iterable[Peer] = ()) -> None:
         """Dial these hosts, and again whenever their links are lost. Replaces the last call's."""
         self._prepared = set(peers) - {self._config.peer}

@@ -1,6 +1,7 @@
 """The links of a node that runs cells: sessions with their hosts, through each cell's own pair of brokers."""
 
 import asyncio
+import math
 import time
 from collections import defaultdict
 from collections.abc import Callable, Iterable
@@ -91,8 +92,15 @@ class Pairs:
         return any(check.misses_a_broker() for check in self._checks.values())
 
     def route_to(self, cell: int) -> Route:
-        check = self._checks.get(self._pair(cell))
-        return check.route() if check else DIRECT
+        """Probes pass the frames that wait for the line, so they don't show that hosts have had those."""
+        if (check := self._checks.get(pair := self._pair(cell))) is None:
+            return DIRECT
+        route = check.route()
+        return route._replace(sound_at=min(route.sound_at, self._links[pair].outbox.congested_since()))
+
+    def is_congested(self, host: Peer) -> bool:
+        pair = self._pair_of.get(host)
+        return pair is not None and self._links[pair].outbox.congested_since() < math.inf
 
     def brokers(self) -> dict[str, BrokerState]:
         """By address. Only a coordinator knows."""

@@ -60,6 +60,7 @@ from hushgrid.transport.links import Links
 from hushgrid.transport.membership import FileMembership
 from hushgrid.transport.nats import NatsClient, NewClient
 from hushgrid.transport.pairs import Pairs
+from hushgrid.transport.repeats import Repeats
 
 T = TypeVar("T")
 
@@ -98,6 +99,7 @@ class NodeRuntime(abc.ABC):
         self._new_client = new_client
         self._budgets = Budgets()
         self._accusations = Accusations()
+        self._repeats = Repeats(self._is_congested)
         self._superiors: set[Peer] = set()
         """The connected nodes to which it reports a cut-off."""
         self._node: Node | None = None
@@ -180,6 +182,7 @@ class NodeRuntime(abc.ABC):
         frame = encode(message)
         if me.runs_cells:
             self._note_pass(message)
+            peers = self._repeats.worth_sending(peers, message, len(frame))
         for peer in peers:
             if peer != me:
                 self._send_frame(peer, frame)
@@ -204,6 +207,10 @@ class NodeRuntime(abc.ABC):
 
     def _send_frame(self, peer: Peer, frame: bytes) -> None:
         self._links[peer.role].send(peer, frame)
+
+    def _is_congested(self, host: Peer) -> bool:
+        links = self._links["host"]
+        return not isinstance(links, BrokerLinks) and links.is_congested(host)
 
     # The links' side.
 
@@ -250,6 +257,7 @@ class NodeRuntime(abc.ABC):
     def disconnected(self, peer: Peer) -> None:
         self._log_link("disconnected", peer)
         self._superiors.discard(peer)
+        self._repeats.forget(peer)
         self._gate.disconnected(peer)
         self._tell(peer, lambda node: node.disconnected(peer))
 
