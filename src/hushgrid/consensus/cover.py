@@ -1,8 +1,9 @@
 """How many counted edges hide a home. Both its host and its cell work that out from the directory alone.
 
 A home needs two edges, or one where the usual graph gives it under four. It must keep one of them secret to
-the end. A host with only generators is no cover, since it may well be the operator's. It counts only where
-the usual graph gives a home nothing better, or in a small fleet whose rules let a total hold one home alone.
+the end. A host with only generators is no cover, since it may well be the operator's. So a cell steps over
+such hosts when a home lacks cover. They count only for a home that even then has no other host of homes for a
+neighbour, or in a small fleet whose rules let a total hold one home alone.
 Homes that share a host cover each other. A generator needs no cover: its row has its seal alone.
 """
 
@@ -25,8 +26,17 @@ class Cover:
         is_lenient = fleet.fewest_homes <= 1 and fleet.part is None and fleet.home_count < _FEW_HOMES
         self._has_homes = (fleet.host_homes > 0) | is_lenient
         self._takes_any = np.zeros(fleet.hosts, np.bool_)
-        self._takes_any = self.count(usual.src, usual.dst) == 0
-        self._needed = np.minimum(_EDGES, -(-self.count(usual.src, usual.dst) // _USUAL_EDGES_FOR_ONE))
+        no_cover = (fleet.host_sizes > 0) & ~self._has_homes & (fleet.links is None)
+        of_homes = host_edges(fleet, np.flatnonzero(no_cover).tolist())
+        at_best = self.count(of_homes.src, of_homes.dst)
+        edges = self.count(usual.src, usual.dst)
+        self._takes_any = edges + at_best == 0
+        edges = np.where(edges > 0, edges, np.maximum(at_best, self.count(usual.src, usual.dst)))
+        self._needed = np.minimum(_EDGES, -(-edges // _USUAL_EDGES_FOR_ONE))
+        needs_them = self._takes_any & (fleet.host_homes == 1)
+        no_cover[usual.dst[needs_them[usual.src]]] = no_cover[usual.src[needs_them[usual.dst]]] = False
+        self.in_the_way = frozenset(np.flatnonzero(no_cover).tolist())
+        """The hosts that take places among homes' neighbours, and hide none. They need no edges."""
 
     def hides(self, host: Index | int, neighbour: Index | int) -> Flags:
         """Returns whether an edge between the two hides the host."""

@@ -19,7 +19,7 @@ Neighbours = dict[int, list[int]]
 
 
 def lacks_cover(whole: Fleet, healthy: Flags) -> bool:
-    """Returns whether too many do, even with every message heard and backups for all hosts that are down."""
+    """Returns whether too many do, even with every message heard and backups for all that hide nobody."""
     bare = sum(_bare_homes(cell, healthy[cell.agent_numbers]) for cell in map(whole.cell, whole.cells))
     return bool(bare > _MAY_LACK_COVER * (healthy & whole.homes).sum())
 
@@ -29,12 +29,16 @@ def _bare_homes(fleet: Fleet, up: Flags) -> int:
     with_homes, staying = set(fleet.host[fleet.homes].tolist()), set(fleet.host[up].tolist())
     lone = {host for host, homes in Counter(fleet.host[up & fleet.homes].tolist()).items() if homes == 1}
     usual = _neighbours(fleet, draw_edges(fleet))
-    near = _neighbours(fleet, draw_edges(fleet, sorted(fleet.carrying - staying)))
     is_small = fleet.fewest_homes <= 1 and not fleet.part and fleet.home_count < _HOMES_FOR_COVER_BY_HOMES
+    passed = set() if is_small or fleet.links is not None else {*fleet.carrying} - with_homes
+    at_best = _neighbours(fleet, draw_edges(fleet, sorted(passed)))
+    apart = {host for host in with_homes if with_homes.isdisjoint([*usual[host], *at_best[host]])}
+    passed.difference_update(*(usual[host] for host in apart if fleet.host_homes[host] == 1))
+    near = _neighbours(fleet, draw_edges(fleet, sorted(fleet.carrying - staying | passed)))
 
     def is_covered(host: int) -> bool:
-        hiding = fleet.carrying if is_small or with_homes.isdisjoint(usual[host]) else with_homes
-        usual_edges = sum(other in hiding for other in usual[host])
+        hiding = fleet.carrying if is_small or host in apart else with_homes
+        usual_edges = sum(other in hiding for other in usual[host]) or len(at_best[host])
         needed = 2 if usual_edges >= _USUAL_EDGES_FOR_TWO else min(1, usual_edges)
         return sum(other in hiding and other in staying for other in near[host]) >= needed
 

@@ -48,7 +48,8 @@ class Excuses:
             )
             for interval in range(fault.interval, min(fault.last + 1, terms.intervals)):
                 self._hit[interval].append((slow, agents))
-                self._over_at[interval].append((fault.over_at or np.inf, agents))
+                if fault.kind != "misbehaving":  # such a host is up, and may bid like any other
+                    self._over_at[interval].append((fault.over_at or np.inf, agents))
                 if not is_soon_over:
                     self._may_be_missed[interval].append(agents)
             if fault.kind in _DISK_LOSSES:

@@ -31,7 +31,6 @@ from hushgrid_testbed.scenario.scenario import Scenario, load_scenario
 _FINDINGS_SHOWN = 5
 _MOST_ALONE = 100  # each is a process, of 70 MB
 _GENERATORS_HOSTS = 4
-_HOMES_A_GENERATOR = 3
 _ALL_KINDS = (*KINDS, *AIMED_KINDS)
 
 
@@ -90,15 +89,10 @@ def main(arguments: argparse.Namespace) -> int:
     return 0 if report.ok else 1
 
 
-def _are_alone(homes: int, arguments: argparse.Namespace) -> bool:
-    """A shared host is one member, so each home has its own if they are few."""
-    return arguments.hosts is None and homes <= _MOST_ALONE
-
-
 def _placed(scenario: Scenario, arguments: argparse.Namespace) -> Index:
-    """Returns each agent's host."""
+    """Returns each agent's host. A shared host is one member, so each home has its own if they are few."""
     generator, homes = scenario.generator, int((~scenario.generator).sum())
-    if _are_alone(homes, arguments):
+    if arguments.hosts is None and homes <= _MOST_ALONE:
         of_generators = homes + (np.cumsum(generator) - 1) % _GENERATORS_HOSTS
         return np.where(generator, of_generators, np.cumsum(~generator) - 1).astype(np.int32)
     host = spread_evenly(scenario, arguments.hosts)
@@ -121,12 +115,7 @@ def _make_scenario(arguments: argparse.Namespace) -> Path:
         STANDARD_FAULTS, seed=arguments.seed, control_duplicate=0.01, late=0.001, slow_hosts=0
     )
     market = {"intervals": arguments.intervals, "seed": arguments.seed, "grid": arguments.grid}
-    generators = Recipe.generators
-    if _are_alone(arguments.homes, arguments):  # more would crowd out the neighbours that can hide a home
-        generators = max(_GENERATORS_HOSTS, arguments.homes // _HOMES_A_GENERATOR)
-    generate(
-        folder, Recipe(arguments.homes, generators, min_share=DEFAULT_MIN_SHARE, faults=faults, **market)
-    )
+    generate(folder, Recipe(arguments.homes, min_share=DEFAULT_MIN_SHARE, faults=faults, **market))
     return folder
 
 

@@ -4,13 +4,16 @@ import numpy as np
 import pytest
 
 from hushgrid.consensus import cover
+from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Row
 from hushgrid.market.timetable import Timetable
+from hushgrid_testbed.faults.misdeeds import misbehaving
 from hushgrid_testbed.scenario.markets import Market
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.nemesis import Nemesis
 from tests.protocol.simulated.support import cluster_for
+from tests.protocol.street import Street
 from tests.protocol.support import LEADER, once_at, outcomes, play_until, steady
 
 
@@ -119,6 +122,19 @@ def test_one_that_is_still_down_cannot(monkeypatch):
     )
     assert cluster.ledger.records[2].reason == "too_little_cover"
     assert any("interval 2" in finding and "no fault to explain it" in finding for finding in audit(cluster))
+
+
+@pytest.mark.parametrize(("down", "reason"), [((2, 4), "too_little_cover"), ((2,), None)])
+def test_so_can_one_that_ignores_echoes_and_is_the_last_of_its_cell(down, reason):
+    """Hosts 2, 4 and 6 are a cell. No price is right without a home that bids, and none can hide the last."""
+    street = Street("cells", homes=6, deadline_s=15.0, wrap=misbehaving(Peer("host", 6), "never_echoes"))
+    cluster = street.cluster
+    cluster.notes.append({"interval": 0, "kind": "misbehaving", "agents": [6]})
+    cluster.notes.append({"interval": 0, "kind": "host_kill", "agents": [*down]})
+    for host in down:
+        cluster.kill(Peer("host", host), 1e6)
+    play_until(cluster, 19)
+    assert (cluster.ledger.records[0].reason, audit(cluster)) == (reason, [])
 
 
 def test_a_generator_that_keeps_its_hold_after_late_records_is_not_blamed():

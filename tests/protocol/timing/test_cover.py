@@ -1,19 +1,25 @@
 """A home whose neighbours are down gets backup neighbours. One that can have none costs nobody else."""
 
+import dataclasses
+import itertools
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from hushgrid.consensus.cover import cover_in
 from hushgrid.fleet.names import Peer
-from hushgrid.market.bids import Row
+from hushgrid.fleet.wiring import Wiring
+from hushgrid.market.bids import Bids, Row
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid_testbed.faults.misdeeds import misbehaving
 from hushgrid_testbed.scenario.markets import Market
+from hushgrid_testbed.simulator.cluster import Cluster, Setup, make_fleet
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.protocol.simulated.support import cluster_for
 from tests.protocol.street import A_HOME, Street, home_at, sharing_a_host
-from tests.protocol.support import once_at, outcomes, play_until, sending_through, steady
+from tests.protocol.support import LEADER, once_at, outcomes, play_until, sending_through, steady
 
 GENERATORS = 60
 HOMES_BY_HOST = [1000, 15, 0, *[600] * 5, 1, 1]
@@ -170,3 +176,44 @@ def test_a_home_that_cuts_itself_off_makes_no_interval_stale_by_outliving_the_re
     for host in its_cell - {A_HOME}:
         street.silence_at_the_gate(host)
     assert street.outcomes == [("fresh", its_cell)]
+
+
+def crowded_by_generators(fewest_neighbours: int):
+    """Returns 40 homes beside 60 generators on four hosts, a home with so few others near, and those."""
+    rows = [Row(agent, "unit", 0.0, -2.0, 20.0, 120.0) for agent in range(GENERATORS)]
+    rows += [Row(GENERATORS + home, "base", 1.0, 1.0, 0.0, 0.0) for home in range(40)]
+    bids, generator = Bids.from_rows(rows), np.arange(100) < GENERATORS
+    host = np.concatenate([40 + np.arange(GENERATORS) % 4, np.arange(40)])
+    for seed in itertools.count():
+        fleet = make_fleet(generator, host, 20.0, 120.0, seed, min_share=0.75)
+        for home in range(40):
+            near = {peer.number for peer in Wiring(fleet, home).neighbours if peer.number < 40}
+            if len(near) == fewest_neighbours:
+                return Setup(fleet, lambda _: bids, Timetable(300.0, EPOCH + 20, 240.0, 1)), home, near
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("moment", ["sending Summon", "sending Begin"])
+def test_a_home_among_many_generators_takes_part_though_the_one_home_beside_it_is_down(moment):
+    setup, _, (neighbour,) = crowded_by_generators(1)
+    cluster = Cluster(setup, 0)
+    once_at(cluster, moment, 0, lambda: cluster.kill(Peer("host", neighbour), down_s=1e6))
+    cluster.network.run_until(lambda: cluster.interval, 300)
+    assert outcomes(cluster) == [("fresh", {neighbour})]
+
+
+@pytest.mark.slow
+def test_a_home_with_only_generators_beside_it_is_hidden_by_other_homes():
+    setup, home, _ = crowded_by_generators(0)
+    roles = []
+
+    def note(world, peer, message):
+        if isinstance(message, m.Begin) and peer.number == home:
+            roles.append(message.role)
+        world.send([peer], message)
+
+    cluster = Cluster(dataclasses.replace(setup, wrap=sending_through(LEADER, note)), 0)
+    cluster.network.run_until(lambda: cluster.interval, 300)
+    assert outcomes(cluster) == [("fresh", set())]
+    assert roles and all(sum(other < 40 for other in [*role.out, *role.into]) >= 2 for role in roles)
+    assert not cover_in(setup.fleet).hides(home, 40)

@@ -50,6 +50,7 @@ def test_no_one_homes_crash_leaves_another_without_cover_in_the_default_market(t
     arguments = parser.parse_args(["--out", str(tmp_path), "--intervals", "1"])
     scenario = load_scenario(chaos._make_scenario(arguments))
     generator, host = scenario.generator, chaos._placed(scenario, arguments)
+    assert generator.sum() == 60
     for seed in range(5):
         fleet = make_fleet(generator, host, 0.0, 1.0, seed, min_share=DEFAULT_MIN_SHARE)
         assert not any(lacks_cover(fleet, fleet.agent_numbers != home) for home in np.flatnonzero(~generator))

@@ -13,15 +13,9 @@ from hushgrid_testbed.simulator.stories import draw_story
 
 pytestmark = pytest.mark.slow
 
-LAST_OF_ITS_CELL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="one home is over 0.5% of a small fleet"
-)
-"""The other three homes of a cell crash. The judge excuses that, unless the last is one that misbehaves."""
-
 FAR_REACHING = [
     *((seed, "") for seed in (1352, 2864, 3314, 30359, 31748, 101489, 300684, 94000082, 94000249)),
-    *((seed, "--cells") for seed in (301307, 62000219, 62000514, 94100187)),
-    pytest.param(62000163, "--cells", marks=LAST_OF_ITS_CELL),
+    *((seed, "--cells") for seed in (301307, 62000163, 62000219, 62000514, 94100187)),
 ]
 WITH_NO_SCRIPT = [
     *((seed, "") for seed in (77, 108, 161, 261, 281, 320, 413, 482, 531, 740, 797, 847, 861, 1648, 1921)),

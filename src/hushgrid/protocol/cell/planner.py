@@ -10,6 +10,7 @@ from functools import partial
 
 import numpy as np
 
+from hushgrid.consensus.cover import cover_in
 from hushgrid.market.units import Flags
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
@@ -84,7 +85,8 @@ class Planner:
         if is_quiet and not preparation.awaited and news != self._drafted_on:
             self._drafted_at, self._drafted_on = self._context.now(), news
             if hosts := self.ready() & among():
-                draft, away = self._draft_for(hosts), sorted(given_up() - hosts)
+                in_the_way = cover_in(self._fleet).in_the_way
+                draft, away = self._draft_for(hosts), sorted(given_up() - hosts | in_the_way)
                 if away and not preparation.stepped_over and draft.is_bare.any():
                     self._step_over(away)
                 else:
@@ -118,7 +120,8 @@ class Planner:
             draft = yield from self._await_the_seeds()
             is_cut_off |= draft.is_cut_off
             self.without_cover = _among(draft.is_bare & ~is_cut_off)
-            stepped_over = sorted(fleet.carrying - _among(draft.present & ~is_cut_off))
+            in_the_way = cover_in(fleet).in_the_way
+            stepped_over = sorted(fleet.carrying - _among(draft.present & ~is_cut_off) | in_the_way)
             may_differ = stepped_over != self.preparation.stepped_over or self.preparation.has_seen_a_restart
             if request.prompt_only or not (preparations_left and self.without_cover and may_differ):
                 break
