@@ -235,7 +235,7 @@ def test_a_concentrator_that_is_cut_off_from_its_hosts_loses_their_cell_after_on
 
 
 @pytest.mark.slow
-def test_it_loses_them_too_if_the_interval_is_stale_without_them_and_their_links_seem_up():
+def test_it_loses_them_in_time_if_the_interval_needs_them_and_their_links_seem_up():
     def drop(peer, message):
         is_cut = peer.role == "host" and worlds[LEADER].wall() > EPOCH + 4
         return m.NewDirectory(b"") if is_cut else message
@@ -247,7 +247,7 @@ def test_it_loses_them_too_if_the_interval_is_stale_without_them_and_their_links
     worlds = {}
     cluster = cluster_of(3, min_share=0.9, wrap=wrap)
     cluster.run(limit_s=4 * PERIOD_S)
-    assert [record.status for record in cluster.ledger.records] == ["stale", "fresh", "fresh"]
+    assert outcomes(cluster) == [FRESH] * 3
 
 
 def unheard_by_hosts(concentrator):
@@ -264,12 +264,15 @@ def statuses(cluster):
     return [record.status for record in cluster.ledger.records]
 
 
-@pytest.mark.parametrize(("period_s", "deadline_s"), [(15, 14), (15, 15), (5, 4.5), (30, 29.9)])
-def test_and_if_the_next_gate_cuts_the_delivery_short(period_s, deadline_s):
+@pytest.mark.parametrize(
+    ("period_s", "deadline_s", "first"),
+    [(15, 14, "stale"), (15, 15, "stale"), (5, 4.5, "stale"), (30, 29.9, "fresh")],
+)
+def test_and_if_the_next_gate_cuts_the_delivery_short(period_s, deadline_s, first):
     timetable = Timetable(period_s, EPOCH + 5, deadline_s, 3)
     cluster = cluster_of(3, min_share=0.9, wrap=unheard_by_hosts(0), timetable=timetable)
     cluster.run(limit_s=5 * period_s)
-    assert statuses(cluster) == ["stale", "fresh", "fresh"]
+    assert statuses(cluster) == [first, "fresh", "fresh"]
 
 
 @pytest.mark.slow
@@ -410,8 +413,7 @@ def test_an_honest_leader_draws_no_warning_of_its_outlook():
 
 
 LIAR = Peer("concentrator", 1)
-ITS_OWN_HOSTS = {*range(2, HOSTS + 1, 3)}
-"""Cell 2. It has less than half of the agents."""
+"""It runs cell 2, which has less than half of the agents."""
 
 
 def with_a_liar(kind, lie, intervals=3, **setup):
@@ -436,7 +438,7 @@ def test_a_count_of_moves_cannot_be_made_to_overflow(moves):
 
 
 @pytest.mark.slow
-def test_a_concentrator_cannot_take_the_cells_of_another():
+def test_a_concentrator_cannot_take_the_cells_of_another(caplog):
     def lie(said):
         cells = {
             cell: replace(state, reply=None) if isinstance(state.reply, m.Summed) else state
@@ -446,7 +448,8 @@ def test_a_concentrator_cannot_take_the_cells_of_another():
 
     cluster = with_a_liar(m.CellStates, lie)
     play_until(cluster, 4 * PERIOD_S)
-    assert outcomes(cluster) == [("fresh", ITS_OWN_HOSTS)] * 3
+    assert outcomes(cluster) == [FRESH] * 3
+    assert [said.args[0] for said in caplog.records if "has moved" in said.msg] == [2]
 
 
 @pytest.mark.slow

@@ -131,7 +131,9 @@ def withholding(**excuse):
     def alter(peer, said):
         if not isinstance(said, m.CellStates):
             return said
-        return replace(said, cells={cell: replace(it, reply=None, **excuse) for cell, it in said.cells.items()})
+        return replace(
+            said, cells={cell: replace(it, reply=None, **excuse) for cell, it in said.cells.items()}
+        )
 
     return alter
 
