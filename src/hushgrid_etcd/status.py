@@ -4,6 +4,7 @@ import socket
 import socketserver
 import ssl
 import threading
+import time
 from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler
 from typing import Any
@@ -20,14 +21,38 @@ from hushgrid_etcd.rules import Status
 _MAX_CONNECTIONS = 64
 _IDLE_S = 5.0
 _ASK_S = 1.0
+_LONGEST_ASK_S = 4.0
+_EASED_BY = 0.99  # at each quick answer, since a starved machine gives those too
 
 
-def ask(client: httpx.Client, config: MemberConfig, number: int) -> Status:
+class Asker:
+    """Asks the other members. A starved one is not lost, so each miss doubles the time that it has.
+
+    That starts over after a miss of the longest, since a member that is lost would hold up every look.
+    """
+
+    def __init__(self, client: httpx.Client, config: MemberConfig) -> None:
+        self._client = client
+        self._config = config
+        self._allowed_s: dict[int, float] = {}
+
+    def ask(self, number: int) -> Status:
+        """Raises `ConnectionError`, saying why."""
+        allowed_s, asked_at = self._allowed_s.get(number, _ASK_S), time.monotonic()
+        try:
+            return ask(self._client, self._config, number, allowed_s)
+        finally:
+            took_s = time.monotonic() - asked_at
+            allowed_s = min(max(_ASK_S, _EASED_BY * allowed_s, 2 * took_s), _LONGEST_ASK_S)
+            self._allowed_s[number] = allowed_s if took_s < _LONGEST_ASK_S else _ASK_S
+
+
+def ask(client: httpx.Client, config: MemberConfig, number: int, within_s: float = _ASK_S) -> Status:
     """Raises `ConnectionError`, saying why."""
     member = config.members[number]
     url = config.url(member.host, member.status_port)
     try:
-        status = msgspec.json.decode(client.get(f"{url}/status", timeout=_ASK_S).content, type=Status)
+        status = msgspec.json.decode(client.get(f"{url}/status", timeout=within_s).content, type=Status)
     except (httpx.HTTPError, OSError, msgspec.DecodeError) as error:
         raise ConnectionError(f"{url}: {error or type(error).__name__}") from error
     if (status.number, status.peer_urls) != (number, config.peer_urls):

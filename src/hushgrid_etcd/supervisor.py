@@ -27,7 +27,7 @@ from hushgrid_etcd.process import CRASHED, find_etcd, member_name, start_etcd, s
 from hushgrid_etcd.raft_log import RaftLog, commit_all, move_on
 from hushgrid_etcd.replica import Heads, Replica
 from hushgrid_etcd.rules import Others, Status
-from hushgrid_etcd.status import StatusServer, ask
+from hushgrid_etcd.status import Asker, StatusServer
 
 _LOOK_EVERY_S = 0.05
 _LOOK_WHILE_SERVING_S = 0.25
@@ -54,6 +54,7 @@ class Supervisor:
         find_etcd()
         self._config = config
         self._client = http_client(client_context(config.ca_file, config.cert_file, config.key_file))
+        self._asker = Asker(self._client, config)
         self._disk = Disk(config.data_dir)
         self._lock = self._disk.lock()
         self._clients = Clients(config)
@@ -418,7 +419,7 @@ class Supervisor:
         for number in range(len(self._config.members)):
             if number != self._config.number:
                 try:
-                    others.append(ask(self._client, self._config, number))
+                    others.append(self._asker.ask(number))
                 except ConnectionError as error:
                     others.append(None)
                     self._unheard[number] = str(error)
