@@ -52,7 +52,6 @@ def test_one_host_is_reason_enough(hosts):
     assert [len(record.left_out) for record in story.finish()][1:] == [0, 0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the leader might reach that generator")
 def test_even_while_a_generator_is_down():
     story = Story(30)
     story.cluster.kill(story.hosts[0], FOR_EVER_S)

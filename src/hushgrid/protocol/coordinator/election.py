@@ -14,7 +14,8 @@ Coordinators have no links to each other, so they share one *notice*, which the 
 3. The leader resigns. For a few seconds, only the follower that made the offer may take the lead.
 
 On direct links one more agent is clearly more, once that has lasted for longer than a host needs to dial.
-The follower must then reach every generator. Behind brokers a host that is cut off moves by itself.
+The follower must then reach every generator that the leader does. Behind brokers a host that is cut off
+moves by itself.
 
 Hosts and auditors that are down or stalled answer nobody, so they move nothing. A follower that can't use the
 ledger can't make an offer. And a healthy cluster writes nothing and pings no host.
@@ -53,6 +54,8 @@ class Notice(msgspec.Struct, frozen=True):
     """Only tells one notice from another. Readers time a notice by their own clocks."""
     has_lasted: bool = False
     """Its sender has long reached more than the leader, on direct links."""
+    lacks: frozenset[int] = frozenset()
+    """The generators' hosts that its sender does not reach, on direct links."""
 
 
 class Election:
@@ -171,7 +174,8 @@ class Election:
 
     def _keep_or_resign(self) -> str | None:
         agents, notice = self._reach_with_the_ledger(), self._notice()
-        if (rival := self._rival()) and rival.agents > _margin(rival.has_lasted) * agents:
+        lacks, rival = self._lacks(), self._rival()
+        if rival and rival.agents > _margin(rival.has_lasted and rival.lacks <= lacks) * agents:
             self.resign()
             if self._is_stuck:
                 self._no_reach_until = self._context.now() + timeouts.NO_REACH_FOR_S
@@ -181,7 +185,12 @@ class Election:
         is_old = self._context.now() > self._noticed_at + timeouts.OFFER_STANDS_S
         margin = _margin(is_old and self._route() == DIRECT)
         # An offer that it has no cause to take is struck out, or it would stand at the next moment of doubt.
-        if rival or notice is None or max(agents, notice.agents) > margin * min(agents, notice.agents):
+        if (
+            rival
+            or notice is None
+            or max(agents, notice.agents) > margin * min(agents, notice.agents)
+            or (is_old and notice.lacks != lacks)
+        ):
             self._post(offer=False)
         return None
 
@@ -191,7 +200,8 @@ class Election:
         notice = self._notice()
         leaders_reach = notice.agents if notice else 0  # a revoked leader's notice can't be read
         agents = self._reach_with_the_ledger()
-        is_ahead = agents > leaders_reach and self._route() == DIRECT and self._reaches_every_generator()
+        loses_no_generator = self._lacks() <= (notice.lacks if notice else frozenset())
+        is_ahead = agents > leaders_reach and self._route() == DIRECT and loses_no_generator
         self._ahead_since = min(self._ahead_since, self._context.now()) if is_ahead else math.inf
         margin = _FAR_MORE if has_just_led else _margin(self._has_long_been_ahead())
         if not self._posted or agents <= margin * leaders_reach:
@@ -202,11 +212,13 @@ class Election:
         elif self._context.now() >= self._better_since + timeouts.PING_ANSWER_S:
             self._post(offer=True)
 
-    def _reaches_every_generator(self) -> bool:
-        """A few homes are no gain if a generator is lost for them. Cell 0 has the generators."""
+    def _lacks(self) -> frozenset[int]:
+        """Returns what `Notice.lacks` is. A few homes are no gain if a generator is lost for them."""
+        if self._route() != DIRECT:
+            return frozenset()
         cell = self._membership.fleet.cell(0)
         hosts = cell.host[cell.generator & cell.active].tolist()
-        return {cell.host_numbers[host] for host in hosts} <= self._answering("host")
+        return frozenset(cell.host_numbers[host] for host in hosts) - self._answering("host")
 
     def _has_long_been_ahead(self) -> bool:
         return self._context.now() > self._ahead_since + timeouts.REDIAL_S + timeouts.OFFER_STANDS_S
@@ -224,8 +236,8 @@ class Election:
         return notice if stands and notice and notice.offer and notice.coordinator != self._number else None
 
     def _post(self, offer: bool) -> None:
-        agents = self._reach_with_the_ledger()
-        notice = Notice(self._number, agents, offer, self._context.wall(), self._has_long_been_ahead())
+        agents, has_lasted = self._reach_with_the_ledger(), self._has_long_been_ahead()
+        notice = Notice(self._number, agents, offer, self._context.wall(), has_lasted, self._lacks())
         self._context.do(Post("notice", msgspec.json.encode(notice)))
 
 
