@@ -78,15 +78,6 @@ class Logged(Brokered):
         witness.got.clear()
         self.until(lambda: home.nats.publish(b"hushgrid.host-1.host-2", b"") or witness.got)
 
-    def listening_for(self, beacon):
-        """Returns host 1 at the second broker, once that has taken its subscription.
-
-        If a message crosses a route just then, NATS can miss the new reader until any subscription changes.
-        """
-        home, witness = self.raw(1, HOST_1, beacon), self.raw(1, HOST_0, b"hushgrid.host-0.* 0")
-        self.until(lambda: home.nats.publish(b"hushgrid.host-0.host-1", b"") or witness.got)
-        return home
-
 
 @pytest.fixture
 def net(tmp_path):
@@ -221,7 +212,7 @@ def test_a_home_of_another_cell_that_passes_for_a_neighbour_is_named(net):
 def test_one_beacon_with_a_reply_subject_leaves_the_route_open_and_its_sender_is_named(net):
     net.await_both_guards()
     beacon, log = beacon_subject(0, "coordinator-0").encode(), net.made.folder / "broker-0/guard.log"
-    thief, home = net.raw(0, COORDINATOR), net.listening_for(beacon)
+    thief, home = net.raw(0, COORDINATOR), net.raw(1, HOST_1, beacon)
     net.until(lambda: thief.nats.publish(beacon, b"") or home.got)
     thief.nats.publish(beacon, b"last")  # so that no others come in the same read
     net.until(lambda: (beacon, b"last") in home.got)
@@ -238,7 +229,7 @@ def test_nor_can_whoever_runs_a_cell_close_the_route(net, role):
     net.await_both_guards()
     (net.keys(HOST_2) / TOKEN_FILE).write_text(BrokerAccess(net.made.authority).token(runner, 1, 2.0**32, 1))
     beacon = beacon_subject(0, peer_name(runner)).encode()
-    thief, home = net.raw(0, HOST_2), net.listening_for(beacon)
+    thief, home = net.raw(0, HOST_2), net.raw(1, HOST_1, beacon)
     net.until(lambda: thief.nats.publish(beacon, b"") or home.got)
     for _ in range(200):  # one such message does not always do it
         for size in range(1000):

@@ -8,6 +8,8 @@ the message's subject on its way through a second server. Such a message is deli
 subscription with no wildcard, which shows its true subject.
 
 A frozen server's kernel still answers, so a server that has been quiet is pinged, and left if it stays quiet.
+It may only be slow, and a login costs far more than a ping. So that connection is *set aside* while another
+is dialled, and is taken up again if it speaks first.
 """
 
 import asyncio
@@ -21,7 +23,7 @@ import socket
 import ssl
 import time
 from collections.abc import Callable, Sequence
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from hushgrid.system import lookups, tcp
 from hushgrid.system.addresses import parse_address
@@ -37,6 +39,7 @@ _GATHER_BYTES = 1 << 16  # each write wakes the server
 _TURN_S = 0.01
 _PING_AFTER_S = 1.0  # of quiet, once the owner has asked for a check
 _IDLE_PING_AFTER_S = 45.0  # a home's router may forget a connection after 60 s
+_SUBSCRIBED_WITHIN_S = 0.5
 _FIRST_RETRY_S = 0.1
 _LONGEST_RETRY_S = 2.0
 _BRIEF_CONNECTION_S = 1.0  # it waits longer after one, or a line that drops each at once would alarm a guard
@@ -151,6 +154,14 @@ class _Connection:
         raise _Refused("it hung up")
 
 
+class _SetAside(NamedTuple):
+    connection: _Connection
+    server: str
+    subscriptions: dict[bytes, int]
+    """Those that its server knows of."""
+    left_alive_at: float | None
+
+
 class NatsClient:
     def __init__(
         self,
@@ -174,6 +185,7 @@ class NatsClient:
         self._subject_of: dict[int, bytes] = {}
         """By subscription."""
         self._connection: _Connection | None = None
+        self._set_aside: _SetAside | None = None
         self._connected_at = 0.0
         self._heard_at = -math.inf
         self.left_alive_at: float | None = None
@@ -250,16 +262,14 @@ class NatsClient:
 
         A subject may be followed by a space and a queue group.
         """
-        lines = []
-        for subject in subjects - self._subscriptions.keys():
+        before = dict(self._subscriptions)
+        for subject in subjects - before.keys():
             self._subscriptions_made += 1
             self._subscriptions[subject] = self._subscriptions_made
             self._subject_of[self._subscriptions_made] = subject
-            lines.append(b"SUB %b %d\r\n" % (subject, self._subscriptions_made))
-        for subject in self._subscriptions.keys() - subjects:
-            del self._subject_of[self._subscriptions[subject]]
-            lines.append(b"UNSUB %d\r\n" % self._subscriptions.pop(subject))
-        self._send(b"".join(lines))
+        for subject in before.keys() - subjects:
+            del self._subject_of[self._subscriptions.pop(subject)]
+        self._send_subscriptions(before)
 
     def tick(self) -> float:
         """Returns the seconds until the next is due. To wait longer than `TICK_S`, tell the clock."""
@@ -268,7 +278,8 @@ class NatsClient:
         self.clock.run_for(TICK_S)
         due_in_s = self._ping_at - self.clock.now()
         if due_in_s < -ANSWER_S:
-            self._lose(self._connection, "it does not answer")
+            aside = _SetAside(self._connection, self._server, dict(self._subscriptions), self.left_alive_at)
+            self._lose(self._connection, "it does not answer", aside)
         elif due_in_s < 0 and not self._pinged:
             self._pinged = True
             self._send(b"PING\r\n")
@@ -278,6 +289,24 @@ class NatsClient:
         self._dialling.cancel()
         self._send(b"")
         self._hang_up()
+        self._close_what_is_set_aside()
+
+    def _send_subscriptions(self, known: dict[bytes, int]) -> None:
+        """Takes those that the server has."""
+        wanted = self._subscriptions.items()
+        new = [b"SUB %b %d\r\n" % each for each in wanted if each not in known.items()]
+        ended = [b"UNSUB %d\r\n" % each[1] for each in known.items() if each not in wanted]
+        self._send(b"".join(new + ended))
+        if new and self._connection:
+            self._loop.call_later(_SUBSCRIBED_WITHIN_S, self._clear_the_servers_cache)
+
+    def _clear_the_servers_cache(self) -> None:
+        """A server caches who reads each subject that comes over a route, until any subscription changes.
+
+        It can miss one that is made while it fills that cache. So this makes another, and ends it at once.
+        """
+        if subject := min(self._subscriptions, key=lambda each: b" " in each, default=None):
+            self._send(b"SUB %b 0\r\nUNSUB 0\r\n" % subject)
 
     def _note_servers(self, servers: Sequence[str]) -> None:
         self._servers = servers
@@ -295,13 +324,39 @@ class NatsClient:
                 self._leave(str(error) or "it does not answer")
             wait_s = max(min(1.5 * wait_s, _LONGEST_RETRY_S), _FIRST_RETRY_S, self.redial_within_s)
             allowed_s = min(allowed_s + 1, _LOG_IN_S)
-        self._connection = connection
+        self._close_what_is_set_aside()
         self._connected_at = time.monotonic()
+        self._take_up(connection, {})
+
+    def _take_up(self, connection: _Connection, subscriptions: dict[bytes, int]) -> None:
+        self._connection = connection
         self.clock.run_for(TICK_S)
         self._heard()
         self._loop.add_reader(connection.tcp.fileno(), self._readable, connection)
-        self._send(b"".join(b"SUB %b %d\r\n" % each for each in self._subscriptions.items()))
+        self._write(connection)
+        self._send_subscriptions(subscriptions)
         self._owner.broker_up(self._server)
+
+    def _hear_what_is_set_aside(self, aside: _SetAside) -> None:
+        try:
+            aside.connection.read()
+        except BlockingIOError:
+            return None
+        except OSError:
+            return self._close_what_is_set_aside()
+        if aside.server not in self._servers:
+            return self._close_what_is_set_aside()
+        self._dialling.cancel()
+        self._set_aside, self._server, self.left_alive_at = None, aside.server, aside.left_alive_at
+        aside.connection.has_backlog = True
+        self._take_up(aside.connection, aside.subscriptions)
+        return self._readable(aside.connection)
+
+    def _close_what_is_set_aside(self) -> None:
+        if self._set_aside:
+            self._loop.remove_reader(self._set_aside.connection.tcp.fileno())
+            self._set_aside.connection.tcp.close()
+            self._set_aside = None
 
     async def _connect(self, allowed_s: float) -> _Connection:
         context, token = self._credentials()
@@ -419,8 +474,9 @@ class NatsClient:
         if not self._blocked:
             self._owner.broker_has_room()
 
-    def _lose(self, connection: _Connection, why: str) -> None:
+    def _lose(self, connection: _Connection, why: str, aside: _SetAside | None = None) -> None:
         if self._connection is connection:
+            self._set_aside = aside
             self._hang_up()
             self._leave(why)
             too_brief_s = _BRIEF_CONNECTION_S - (time.monotonic() - self._connected_at)
@@ -439,7 +495,10 @@ class NatsClient:
         if self._connection:
             self._loop.remove_reader(self._connection.tcp.fileno())
             self._loop.remove_writer(self._connection.tcp.fileno())
-            self._connection.tcp.close()
+            if aside := self._set_aside:
+                self._loop.add_reader(aside.connection.tcp.fileno(), self._hear_what_is_set_aside, aside)
+            else:
+                self._connection.tcp.close()
             self._connection = None
             self.clock.run_for(0.0)
             self._gathered.clear()

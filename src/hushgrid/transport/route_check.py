@@ -4,6 +4,7 @@ A node that runs cells sends itself *probes*, by the connection that its hosts' 
 them at each broker of the pair. A broker that returns none is dead, frozen or cut off, and so are its hosts
 until they have moved. It is written off once they have had the time for that. They need much less if it is
 dead or frozen, but only they can tell that it is: see `whereabouts`.
+A probe that comes back late does not show that a broker is sound, but only that this node reaches it.
 """
 
 import asyncio
@@ -46,7 +47,7 @@ class Returns:
         """By broker: when the newest probe that it has returned was sent."""
         self._hung_up: set[str] = set()
         """Since that probe."""
-        self._settled_at = -math.inf
+        self._settled_at = self._late_probe_at = -math.inf
 
     def note_hang_up(self, broker: str) -> None:
         self._hung_up.add(broker)
@@ -61,6 +62,12 @@ class Returns:
         self._whereabouts.exodus.pop(broker, None)
         self._sent_at[broker] = max(self._sent_at[broker], sent_at)
 
+    def note_late_probe(self, now: float) -> None:
+        """The broker is slow, as in a rush of logins, or it has just thawed."""
+        if self._is_cut(now):
+            self._settled_at = max(self._settled_at, now + WAY_BACK_S)
+        self._late_probe_at = now
+
     def note_own_stall(self, stalled_s: float, now: float) -> None:
         """It sent no probe for so long. That says nothing of the brokers, but hosts may have left them."""
         self._sent_at = {broker: at + stalled_s for broker, at in self._sent_at.items()}
@@ -74,7 +81,7 @@ class Returns:
         return Route(sound_at, WAY_BACK_S, self._is_cut(now))
 
     def _is_cut(self, now: float) -> bool:
-        return now > max(self._sent_at.values()) + _OWN_WAY_BACK_S
+        return now > max(self._late_probe_at, *self._sent_at.values()) + _OWN_WAY_BACK_S
 
     def _in_use(self) -> dict[str, float]:
         """Returns the brokers that may still have hosts. None is written off while no other works."""
@@ -132,19 +139,23 @@ class RouteCheck:
             ear.client.close()
 
     def hear(self, broker: str, probe: bytes) -> None:
-        if probe in self._probes:
-            self._returns.note_probe(broker, self._probes[probe])
+        """A broker that thaws can't hide its absence by returning old probes."""
+        if (sent_at := self._probes.get(probe)) is None:
+            return
+        if (now := time.monotonic()) < sent_at + ANSWER_S + _IDLE_PROBE_EVERY_S:
+            self._returns.note_probe(broker, sent_at)
+        else:
+            self._returns.note_late_probe(now)
 
     def note_hang_up(self, broker: str) -> None:
         self._returns.note_hang_up(broker)
 
     def _probe(self, every_s: float) -> None:
-        """Old probes are forgotten, so that a broker that thaws can't hide its absence by returning them."""
         now = time.monotonic()
         if ANSWER_S < (stalled_s := now - self._probed_at) < math.inf:
             self._returns.note_own_stall(stalled_s, now)
         if now >= self._probed_at + every_s:
-            self._probes = {probe: at for probe, at in self._probes.items() if now < at + ANSWER_S}
+            self._probes = {probe: at for probe, at in self._probes.items() if now < at + WAY_BACK_S}
             probe = secrets.token_bytes(8)
             self._probes[probe] = self._probed_at = now
             self._publish(self._subject, probe)

@@ -1,0 +1,102 @@
+"""A broker that is only slow keeps its nodes, since a login would cost it far more than a ping."""
+
+import math
+import signal
+from contextlib import closing, contextmanager
+
+import psutil
+import pytest
+
+from hushgrid.transport import nats
+from hushgrid.transport.route_check import WAY_AFTER_A_RETURN_S, WAY_BACK_S, Returns
+from hushgrid.transport.whereabouts import Whereabouts
+from tests.transport.clients import Client
+from tests.transport.support import COORDINATOR, HOST_0, Brokered
+
+
+@pytest.fixture
+def net(tmp_path):
+    with closing(Brokered(tmp_path)) as net:
+        yield net
+
+
+@contextmanager
+def stopped(*brokers):
+    parents = [psutil.Process(broker.pid) for broker in brokers]
+    servers = [each for parent in parents for each in (parent, *parent.children())]
+    for server in servers:
+        server.send_signal(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for server in servers:
+            server.send_signal(signal.SIGCONT)
+
+
+def give_up_on_its_broker(net, end):
+    end.links._client.check(within_s=0.0)
+    net.until(lambda: not end.links._client.up)
+
+
+@pytest.mark.processes
+def test_a_host_whose_brokers_both_answer_late_logs_in_at_neither_again(net):
+    leader, host = net.start(COORDINATOR), net.start(HOST_0)
+    net.reaches(leader, host)
+    client = host.links._client
+    before = client._connection, client.server, client.left_alive_at
+    client.redial_within_s = 3600.0
+    with stopped(*net.brokers):
+        give_up_on_its_broker(net, host)
+    net.until(lambda: client.up)
+    assert (client._connection, client.server, client.left_alive_at) == before
+    net.reaches(leader, host)
+    net.reaches(host, leader)
+
+
+@pytest.mark.processes
+def test_one_that_finds_the_other_broker_quicker_lets_go_of_the_first(net):
+    client = (host := net.start(HOST_0)).links._client
+    net.until(lambda: client.up)
+    first, left = client._connection, client.server
+    with stopped(net.brokers[[server.address for server in net.servers].index(left)]):
+        give_up_on_its_broker(net, host)
+        net.until(lambda: client.up)
+    assert client.server != left and first.tcp.fileno() == -1
+
+
+@pytest.mark.processes
+def test_a_subscription_is_followed_by_another_change_in_case_the_server_has_missed_it(net, monkeypatch):
+    sent, send = [], nats.NatsClient._send
+    monkeypatch.setattr(nats.NatsClient, "_send", lambda self, data: sent.append(data) or send(self, data))
+    home = Client(net, net.keys(HOST_0), b"hushgrid.host-0.* 0")
+    net.until(lambda: any(b"UNSUB" in data for data in sent))
+    leader = Client(net, net.keys(COORDINATOR))
+    net.until(lambda: leader.nats.publish(b"hushgrid.host-0.coordinator-0", b"") or home.got)
+    assert not home.was_told("Violation")
+
+
+def doubt_and_cut_s(probes_are_late: bool) -> tuple[int, int]:
+    """For 15 s no probe is back in time. Returns for how long the route is unsound, and is cut."""
+    returns, routes = Returns(["a", "b"], 0.0, Whereabouts(lambda: range(100), lambda _: "a")), []
+    for now in range(100):
+        if not 10 <= now < 25:
+            returns.note_probe("a", now)
+            returns.note_probe("b", now)
+        elif probes_are_late and now >= 15:
+            returns.note_late_probe(now)
+        routes.append(returns.route(now))
+    return sum(route.sound_at < now for now, route in enumerate(routes)), sum(each.is_cut for each in routes)
+
+
+def test_probes_that_come_back_late_show_that_a_rush_of_logins_is_no_cut():
+    assert doubt_and_cut_s(probes_are_late=True) == (15 + math.ceil(WAY_AFTER_A_RETURN_S), 0)
+    assert doubt_and_cut_s(probes_are_late=False) == (15 + WAY_BACK_S, 6)
+
+
+def test_the_old_probes_of_brokers_that_thaw_do_not_hide_that_they_were_away():
+    returns = Returns(["a", "b"], 0.0, Whereabouts(lambda: range(100), lambda _: "a"))
+    returns.note_late_probe(20.0)
+    for now in range(20, 60):
+        returns.note_probe("a", now)
+        returns.note_probe("b", now)
+        assert (returns.route(now).sound_at == now) == (now >= 20 + WAY_BACK_S)
