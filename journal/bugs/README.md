@@ -661,6 +661,15 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [PR1](PR1-a-cancelled-event-names-paused-homes.md) | an event that was cancelled before it began named every paused home | fixed |
 | [PR2](PR2-a-viewer-is-told-who-is-away.md) | a viewer was told which homes were away | fixed |
 | [RP12](RP12-a-lost-generator-fires-no-alert.md) | a lost generator fired no alert | fixed |
+| [CO5](CO5-a-concentrator-cut-in-a-pass-keeps-its-cells.md) | a concentrator that lost its brokers in a pass kept its cells | fixed |
+| [CO7](CO7-a-cell-that-cannot-send-proofs-never-moves.md) | a cell whose proofs could not reach the auditor never moved | fixed |
+| [CO9](CO9-a-cell-never-gets-the-record.md) | a cell that was cut off after its total never got the record | fixed |
+| [LI1](LI1-copies-of-the-directory-fill-the-line.md) | copies of the directory filled a concentrator's line | fixed |
+| [KN34](KN34-starved-brokers.md) | the homes of starved brokers all left them and logged in again | fixed |
+| [KN36](KN36-starved-members.md) | starved etcd members took each other for lost | fixed |
+| [KN62](KN62-generators-crowd-out-cover.md) | a small fleet with many generators was stale when one home was down | fixed |
+| [KN71](KN71-a-missed-subscription.md) | NATS could miss a subscription that was made as a message crossed the route | fixed |
+| [KN75](KN75-a-dead-generator-pins-the-lead.md) | while a generator was down, a leader that was cut off from a few homes kept the lead | fixed |
 | [N1026](N1026-a-switch-with-an-old-leader.md) | a switch of protocol was signed while the leader could not speak it | fixed |
 | [N1051](N1051-a-revoked-coordinator-that-was-down.md) | a revoked coordinator that was down got stale records signed | fixed |
 | [N1300](N1300-a-ven-beside-an-older-auditor.md) | a coordinator with a VEN got no record from an auditor of 0.3.0 | fixed |
