@@ -55,6 +55,11 @@ class Client:
 
     broker_has_room = broker_up
 
+    def has_got_any(self):
+        """It ticks its client first, as every node does."""
+        self.nats.tick()
+        return bool(self.got)
+
     def was_told(self, words):
         return any(words in error for error in self.errors)
 

@@ -213,7 +213,7 @@ def test_one_beacon_with_a_reply_subject_leaves_the_route_open_and_its_sender_is
     net.await_both_guards()
     beacon, log = beacon_subject(0, "coordinator-0").encode(), net.made.folder / "broker-0/guard.log"
     thief, home = net.raw(0, COORDINATOR), net.raw(1, HOST_1, beacon)
-    net.until(lambda: thief.nats.publish(beacon, b"") or home.got)
+    net.until(lambda: thief.nats.publish(beacon, b"") or home.has_got_any())
     thief.nats.publish(beacon, b"last")  # so that no others come in the same read
     net.until(lambda: (beacon, b"last") in home.got)
     thief.nats.publish(beacon + b" a\rb", b"odd")
@@ -230,7 +230,7 @@ def test_nor_can_whoever_runs_a_cell_close_the_route(net, role):
     (net.keys(HOST_2) / TOKEN_FILE).write_text(BrokerAccess(net.made.authority).token(runner, 1, 2.0**32, 1))
     beacon = beacon_subject(0, peer_name(runner)).encode()
     thief, home = net.raw(0, HOST_2), net.raw(1, HOST_1, beacon)
-    net.until(lambda: thief.nats.publish(beacon, b"") or home.got)
+    net.until(lambda: thief.nats.publish(beacon, b"") or home.has_got_any())
     for _ in range(200):  # one such message does not always do it
         for size in range(1000):
             thief.nats.publish(beacon + b" a\rb", bytes(size % 100))

@@ -69,7 +69,7 @@ def test_a_subscription_is_followed_by_another_change_in_case_the_server_has_mis
     sent, send = [], nats.NatsClient._send
     monkeypatch.setattr(nats.NatsClient, "_send", lambda self, data: sent.append(data) or send(self, data))
     home = Client(net, net.keys(HOST_0), b"hushgrid.host-0.* 0")
-    net.until(lambda: any(b"UNSUB" in data for data in sent))
+    net.until(lambda: home.has_got_any() or any(b"UNSUB" in data for data in sent))
     leader = Client(net, net.keys(COORDINATOR))
     net.until(lambda: leader.nats.publish(b"hushgrid.host-0.coordinator-0", b"") or home.got)
     assert not home.was_told("Violation")

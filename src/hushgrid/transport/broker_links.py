@@ -611,9 +611,10 @@ class BrokerLinks:
     def _subscribe(self) -> None:
         senders = self._senders() if self._names_senders else ["*"]
         inboxes = {b"%b %b" % (self._subject_from(sender), self._group.name) for sender in senders}
+        is_local = self.trial.wants_few and not self._hears_few  # it is at the broker of the beacons' sender
         self._hears_few = self.trial.wants_few
         beacons = (sparse_beacon_subject if self._hears_few else beacon_subject)(self._linked[0], "*")
-        self._client.subscribe_to({beacons.encode(), *inboxes})
+        self._client.subscribe_to({beacons.encode(), *inboxes}, may_cross_a_route=not is_local)
 
     def _choose_beacons(self) -> None:
         if self._hears_few != self.trial.wants_few:

@@ -194,7 +194,7 @@ class NatsClient:
         self._is_write_booked = False
         self._blocked = False
         self.clock = LinkClock()
-        self._ping_at = math.inf
+        self._ping_at = self._clear_at = math.inf
         self._pinged = False
         self._dialling = loop.create_task(self._dial(0.0))
 
@@ -257,7 +257,7 @@ class NatsClient:
             self._lose(self._connection, "it is no longer one of this node's")
             self._server = servers[first % len(servers)]
 
-    def subscribe_to(self, subjects: set[bytes]) -> None:
+    def subscribe_to(self, subjects: set[bytes], *, may_cross_a_route: bool = True) -> None:
         """To these and no others, on every connection. The new ones start before the old ones end.
 
         A subject may be followed by a space and a queue group.
@@ -269,13 +269,15 @@ class NatsClient:
             self._subject_of[self._subscriptions_made] = subject
         for subject in before.keys() - subjects:
             del self._subject_of[self._subscriptions.pop(subject)]
-        self._send_subscriptions(before)
+        self._send_subscriptions(before, may_cross_a_route)
 
     def tick(self) -> float:
         """Returns the seconds until the next is due. To wait longer than `TICK_S`, tell the clock."""
         if self._connection is None:
             return math.inf
         self.clock.run_for(TICK_S)
+        if self.clock.now() >= self._clear_at:
+            self._clear_the_servers_cache()
         due_in_s = self._ping_at - self.clock.now()
         if due_in_s < -ANSWER_S:
             aside = _SetAside(self._connection, self._server, dict(self._subscriptions), self.left_alive_at)
@@ -283,7 +285,7 @@ class NatsClient:
         elif due_in_s < 0 and not self._pinged:
             self._pinged = True
             self._send(b"PING\r\n")
-        return due_in_s
+        return min(due_in_s, self._clear_at - self.clock.now())
 
     def close(self) -> None:
         self._dialling.cancel()
@@ -291,20 +293,21 @@ class NatsClient:
         self._hang_up()
         self._close_what_is_set_aside()
 
-    def _send_subscriptions(self, known: dict[bytes, int]) -> None:
+    def _send_subscriptions(self, known: dict[bytes, int], may_cross_a_route: bool = True) -> None:
         """Takes those that the server has."""
         wanted = self._subscriptions.items()
         new = [b"SUB %b %d\r\n" % each for each in wanted if each not in known.items()]
         ended = [b"UNSUB %d\r\n" % each[1] for each in known.items() if each not in wanted]
         self._send(b"".join(new + ended))
-        if new and self._connection:
-            self._loop.call_later(_SUBSCRIBED_WITHIN_S, self._clear_the_servers_cache)
+        if new and may_cross_a_route and self._connection:
+            self._clear_at = self.clock.now() + _SUBSCRIBED_WITHIN_S
 
     def _clear_the_servers_cache(self) -> None:
         """A server caches who reads each subject that comes over a route, until any subscription changes.
 
         It can miss one that is made while it fills that cache. So this makes another, and ends it at once.
         """
+        self._clear_at = math.inf
         if subject := min(self._subscriptions, key=lambda each: b" " in each, default=None):
             self._send(b"SUB %b 0\r\nUNSUB 0\r\n" % subject)
 
