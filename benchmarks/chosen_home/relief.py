@@ -50,7 +50,8 @@ def shares_alone(before: Market) -> Shares:
         bids = relieved(
             bids, np.isin(bids.agent, own), relief, market.prices[-1], told, (PRICE_FLOOR, PRICE_CAP)
         )
-        responding.append(np.isin(own, bids.agent[bids.p_max_kw > bids.p_min_kw]).mean())
+        most_kw, least_kw = (bids.power_kw(at, (PRICE_FLOOR, PRICE_CAP)) for at in (-np.inf, np.inf))
+        responding.append(np.isin(own, bids.agent[most_kw > least_kw]).mean())
         curves = Curves(bids.p_max_kw, bids.p_min_kw, bids.price_lo, bids.price_hi)
         market.prices.append(price := market.solve(curves))
         told = fresh_setpoints(market.street.next_interval, price, bids, dispatch_kw(curves, price))

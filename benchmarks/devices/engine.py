@@ -110,7 +110,7 @@ def play(case: Case, began_at: datetime, prices: np.ndarray) -> tuple[float, str
             mwh = (before_kw + machine.output_kw) / 2000 * PERIOD_S / STEPS / 3600
             margin += mwh * (price - table["cost"]["b"])
         off_schedule += abs(machine.output_kw + setpoints.setpoint_kw.sum()) > 1
-        alarms += household.has_a_failing_generator
+        alarms += household.generators.are_failing
     runs_s = machine.runs_s[: len(machine.stopped_at)]
     broken = sum(run_s < 60 * table.get("least_run_min", 0) for run_s in runs_s)
     broken += sum(rest_s < 60 * table.get("least_rest_min", 0) for rest_s in machine.rests_s)

@@ -96,6 +96,7 @@ They also list some faults that have no file here.
 | [N12](N12-idle-charger-counts-as-cover.md) | a home with no meter and only an idle charger counts as cover | partly fixed |
 | [N894](N894-a-huge-batch-takes-the-cover.md) | a huge batch of new homes left the others with no cover | partly fixed |
 | [KN3](KN3-a-forgotten-home-with-an-expired-invitation.md) | a forgotten home could not join again once its invitation had expired | partly fixed |
+| [KN8](KN8-total-only-meter-at-a-low-voltage.md) | a meter with only a total let a phase be overloaded at a low voltage | partly fixed |
 
 ## Closed
 
@@ -679,6 +680,27 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [OP8](OP8-two-homes-got-one-number.md) | two homes held good certificates for one host | fixed |
 | [OP3](OP3-an-invitation-kept-its-old-rating.md) | an unused invitation kept its old rating | fixed |
 | [KN4](KN4-an-early-copy-outran-the-ancestors.md) | nodes accepted a directory that lacked an earlier change | fixed |
+| [RP4](RP4-refused-setpoint-blocks-run.md) | a refused setpoint kept an engine from being stopped | fixed |
+| [RP5](RP5-setpoint-rewritten-each-second.md) | an engine's registers were rewritten each second | fixed |
+| [CN13](CN13-engine-that-is-out-takes-load.md) | an engine that was taken out went on starting | fixed |
+| [CN7](CN7-restart-reverses-an-outages-ramp.md) | a restart in an outage's ramp sent a generator back up | fixed |
+| [CN3](CN3-unreachable-engine-is-confirmed.md) | a generator that could not be reached was cleared and confirmed | fixed |
+| [CN10](CN10-slow-generator-is-confirmed.md) | a generator that was 20 to 40% short raised no alarm | fixed |
+| [KN23](KN23-tripped-generator-is-counted-again.md) | a tripped generator was counted again and again | fixed |
+| [CN8](CN8-unequal-ramps-freeze-a-generator.md) | unequal ramps and old readings froze a generator | fixed |
+| [CN4](CN4-engine-moves-on-an-uncommitted-bid.md) | an engine stopped, or took load, on a bid that never cleared | fixed |
+| [CN5](CN5-stopped-engine-is-restarted.md) | an engine that stopped in a lost link was restarted at once | fixed |
+| [CN6](CN6-old-disk-cuts-the-least-rest.md) | an old disk cut an engine's least rest | fixed |
+| [CN9](CN9-silent-unit-stops-a-heartbeat.md) | a silent unit stopped its neighbour's heartbeat | fixed |
+| [CN11](CN11-engine-held-below-its-least.md) | an engine that warmed up slowly was held below `min_kw` | fixed |
+| [KN61](KN61-needed-engine-stops.md) | an engine that an island needed stopped | fixed |
+| [TD3](TD3-paused-engine-is-sold.md) | a paused engine was sold at full output as it stopped | fixed |
+| [TD5](TD5-homes-sums-lack-a-device.md) | a home's sums lacked an overloaded or silent device | fixed |
+| [CN1](CN1-relieved-homes-do-not-hold.md) | relieved homes moved in a stale interval | fixed |
+| [CN2](CN2-relieved-panels-ignore-their-setpoint.md) | relieved panels gave all their sun against the record | fixed |
+| [CN14](CN14-relief-locks-an-island.md) | after a relief, one shortage locked an island for a day | fixed |
+| [CN12](CN12-pause-waits-in-an-outage.md) | in an outage, a pause waited for the next gate | fixed |
+| [CN15](CN15-late-currents-stop-the-car.md) | currents that came just after the power stopped the car | fixed |
 
 ## Suspected, and tried without harm
 

@@ -160,6 +160,7 @@ today's core. For speed, start with [where the time goes at 400,000 homes](where
 | [The fuse by the phase](fuse-by-the-phase.md) | Every device counts on the fullest phase | |
 | [Chargers: take what is needed, and steer only what has told its time](chargers.md) | OCPP as chargers really speak it | |
 | [Generators that start and stop](engines.md) | Who commits a unit, which prices it expects, and outages | |
+| [Only a record moves a device](only-a-record-moves-a-device.md) | How a hold keeps clear of a choice in a bid | |
 | [Relief for one substation, by steps](relief.md) | A loop of quantities, and how long its homes must hide | |
 | [Relief for one substation by one premium: a design that lost](zone-premium.md) | Why a price that is two intervals old can't hold a limit | |
 | [SunSpec: read first, and steer second](sunspec.md) | Scanning, hybrids, meters and writes | |

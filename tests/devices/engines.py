@@ -23,7 +23,7 @@ MUST_RUN = {
     "cost": {"a": 0, "b": 120},
 }
 ENGINE = MUST_RUN | {"start_cost": 300, "start_min": 10, "least_run_min": 60, "least_rest_min": 30}
-SHORTAGE = "shortage"
+SHORTAGE, SURPLUS = "shortage", "surplus"
 
 
 class Plant:
@@ -37,7 +37,19 @@ class Plant:
         self.forecast = (*hours, *[hours[-1]] * (24 - len(hours)))
         self.interval, self.kept, self._last = -1, {}, None
         self.states, self.scheduled_kw, self.alarms = [], [], []
+        self.at_the_gate = []
+        """What it was told once it had bid, and before any record."""
+        self.most_kw = np.inf
+        """Its controller holds it to this."""
+        self.needed_kw = 0.0
+        """So much of the market's load has no other supply."""
         self.restart()
+
+    @property
+    def told(self):
+        """Returns the output and the `run` that an adapter would write."""
+        command = self.port.ceiling_and_left_s()[0]
+        return command and (round(-command.setpoint_kw), command.run)
 
     def restart(self):
         """Only what the port keeps is left."""
@@ -47,6 +59,15 @@ class Plant:
         self.household = Household({"it": self.port}, PERIOD_S, now, limits=LIMITS)
         self.household.take_outlook(SignedOutlook(0, 100.0, 50.0, "", self.forecast), NO_TERMS)
         self.port.report("power_kw", -self.machine.output_kw)
+
+    def restart_and_take_up(self, left_s=100):
+        out_from = self.household.generators.out_from
+        self.restart()
+        self.household.generators.out_from = out_from
+        self.household.resume(self._last, left_s)
+
+    def act(self, setpoints):
+        self.household.act(setpoints)
 
     def run(self, intervals, price="forecast", is_out=False):
         """Returns its states. A price of None is an outage of the market."""
@@ -60,23 +81,41 @@ class Plant:
     def _interval(self, price, is_out):
         self.bids = self.household.bids(self.interval, AGENT)
         assert not len(self.bids.unsound_agents())
-        is_fresh = price not in (None, SHORTAGE) and not is_out
+        imbalance_kw = {SHORTAGE: 900.0, SURPLUS: -900.0}.get(price)
+        is_fresh = price is not None and not imbalance_kw and not is_out
         prices = (price, price) if is_fresh else None
         schedule = Schedule(self.interval, "hash", price if is_fresh else None, prices, 0.0, (0,) * is_out)
+        schedule = replace(schedule, imbalance_kw=imbalance_kw or 0.0)
+        if is_fresh and self.needed_kw:
+            schedule = replace(schedule, **self._clearing(price))
+        self.at_the_gate.append(self.told)
         setpoints = dispatch(self.bids, schedule, AGENT[:0], self._last, LIMITS, 12)
-        self._last = replace(
-            setpoints, acted_at=np.ones(1), imbalance_kw=900.0 if price == SHORTAGE else None
-        )
-        self.household.act(self._last)
+        self._last = replace(setpoints, acted_at=np.ones(1), imbalance_kw=imbalance_kw)
+        self.act(self._last)
         self.states.append(self.household.status().devices["it"].generator.state)
         self.scheduled_kw.append(round(-setpoints.setpoint_kw.sum()))
-        self.alarms.append(self.household.has_a_failing_generator)
+        self.alarms.append(self.household.generators.are_failing)
         for _ in range(10):
             if command := self.port.command:
-                self.machine.step(command.run is not False, -command.setpoint_kw, PERIOD_S / 10)
+                self.machine.step(
+                    command.run is not False, min(self.most_kw, -command.setpoint_kw), PERIOD_S / 10
+                )
             else:
                 self.machine.step(self.machine.is_turning, self.machine.output_kw, PERIOD_S / 10)
             self.port.report("power_kw", -self.machine.output_kw)
+
+    def _clearing(self, price):
+        """The price rises until the plant gives what is needed of it."""
+
+        def output_kw(at):
+            return -self.bids.power_kw(at, LIMITS).sum()
+
+        assert output_kw(np.inf) >= self.needed_kw, "a shortage"
+        if output_kw(price) >= self.needed_kw:
+            return {}
+        low = max(at for at in self.bids.price_lo if output_kw(at) < self.needed_kw)
+        fill = (self.needed_kw - output_kw(low)) / (output_kw(low + 1e-6) - output_kw(low))
+        return {"price": low, "prices": (low, low + 1e-6), "fill": fill}
 
 
 def registers(port):

@@ -123,6 +123,10 @@ class SimulatedHome:
     def period_s(self):
         return PERIOD_S
 
+    def rewrite(self, bids):
+        """As a host does for a relief."""
+        return bids
+
     def restart(self):
         """Only what the ports keep is left."""
         self.household = Household(
@@ -154,6 +158,7 @@ class SimulatedHome:
     def _interval(self, price, at):
         self.interval += 1
         bids = under_terms(self.household.bids(self.interval, AGENT), self._terms, AGENT[:0], LIMITS)
+        bids = self.rewrite(bids)
         assert not len(bids.unsound_agents())
         bracket = None if price is None else (price, price)
         self._price = self._price if price is None else price

@@ -49,7 +49,7 @@ def test_it_stays_on_through_a_dip_that_costs_less_than_a_start(dip, starts):
 @pytest.mark.parametrize("restarts", [False, True], ids=["in one life", "restarted at any gate"])
 def test_no_price_breaks_a_least_time_or_a_ramp(restarts):
     plant, random = Plant(120), np.random.default_rng(1)
-    for _ in range(150):
+    for _ in range(200):
         plant.run(random.integers(1, 8), random.choice([-1000.0, 17_000.0, 120.0, None]))
         if restarts:
             plant.restart()
@@ -118,10 +118,10 @@ def test_one_that_was_started_by_hand_keeps_its_least_time():
 def test_an_outage_ramps_it_down_in_the_schedule_whatever_the_price(table):
     plant = Plant(300, table=table)
     plant.run(12)
-    plant.household.out_from = 14
+    plant.household.generators.out_from = 14
     assert in_turn(plant.run(8)) == ["running", "stopping", "off"]
     assert plant.scheduled_kw[12:] == [5000, 5000, 3500, 2000, 500, 0, 0, 0] and not any(plant.alarms)
-    plant.household.out_from = np.inf
+    plant.household.generators.out_from = np.inf
     assert plant.run(3, is_out=True) == ["off"] * 3
     assert plant.run(12)[-1] == "running" and plant.machine.output_kw == 5000
 
@@ -129,7 +129,7 @@ def test_an_outage_ramps_it_down_in_the_schedule_whatever_the_price(table):
 @pytest.mark.parametrize(("out_from", "starts"), [(18, 0), (24, 1)])
 def test_it_makes_no_start_that_an_outage_would_cut_short(out_from, starts):
     plant = Plant(900)
-    plant.household.out_from = out_from
+    plant.household.generators.out_from = out_from
     plant.run(30)
     assert len(plant.machine.started_at) == starts and all(run_s >= 3600 for run_s in plant.machine.runs_s)
 
@@ -173,10 +173,14 @@ def test_its_margin_counts_the_cost_of_its_least_output(offer, margins):
     assert engine.margin_an_hour(np.array([50.0, 160.0, 300.0])) == pytest.approx(margins)
 
 
-def test_since_an_old_reading_it_may_have_ramped_either_way():
+@pytest.mark.parametrize(
+    ("told_kw", "limits"),
+    [((-np.inf, np.inf), (-6700, -3100)), ((-4000, -4000), (-7000, -2500)), ((-4100, -4000), (-7000, -2600))],
+)
+def test_since_an_old_reading_it_may_have_ramped_towards_whatever_it_was_told(told_kw, limits):
     model = parse_device("it", MUST_RUN | {"max_kw": 9000, "min_kw": 0}, "").port.model
-    outlook = Outlook(1 / 12, 100, 50, starts_at=60.0, read_at={"power_kw": 0.0})
-    assert limits_kw(model.bid({"power_kw": -4000.0}, outlook)) == pytest.approx((-6700, -3100))
+    outlook = Outlook(1 / 12, 100, 50, starts_at=60.0, read_at={"power_kw": 0.0}, told_kw=told_kw)
+    assert limits_kw(model.bid({"power_kw": -4000.0}, outlook)) == pytest.approx(limits)
 
 
 @pytest.mark.parametrize(

@@ -10,6 +10,7 @@ from hushgrid.devices.household import Household
 from hushgrid.market.bids import NO_LIMITS
 from hushgrid.market.dispatch import Schedule, dispatch
 from hushgrid.market.setpoints import Setpoints
+from tests.devices.simulated_home import DEAR, SimulatedHome, battery
 
 AGENT = np.zeros(1, np.int32)
 PRICE = 20.0
@@ -165,3 +166,13 @@ def test_a_generator_that_is_out_keeps_its_zero_through_a_restart(trouble):
         port = parse_device("generator", home.settings, "test").port
         Household({"generator": port}, 300).resume(replace(home.saved, switched_off=switched_off), 100)
         assert (port.command and port.command[:2]) == command
+
+
+@pytest.mark.parametrize(
+    ("price", "is_at_once"), [(None, True), (DEAR, False)], ids=["an outage", "a market"]
+)
+def test_a_pause_counts_at_once_in_an_outage_and_otherwise_from_the_next_bid(price, is_at_once):
+    home = SimulatedHome(includes=[], battery=battery())
+    home.run(DEAR)
+    (interval,) = home.run(price, at={20: lambda: setattr(home.ports["battery"], "paused", True)})
+    assert interval.devices_kw[19] == -5 and interval.devices_kw[22] == (0 if is_at_once else -5)

@@ -306,3 +306,12 @@ def test_a_battery_that_is_enrolled_as_a_generator_bids_as_if_there_were_no_fee(
     without = agent.home.bids(0, AGENT).price_lo.tolist()
     agent.home.take_outlook(FIRST_OUTLOOK, replace(NO_TERMS, fee=150.0))
     assert agent.home.bids(0, AGENT).price_lo.tolist() == without
+
+
+@pytest.mark.parametrize("is_silent", [False, True], ids=["overloaded", "silent"])
+def test_the_homes_own_sum_has_all_that_its_meter_shows(is_silent):
+    pump = heat_pump(does=lambda _: 3.0 if is_silent else 9.0, own_kw=3.0 if is_silent else 9.0)
+    home = SimulatedHome(1.0, behind_meter=["pump"], includes=["pump"], pump=pump)
+    pump.is_online = not is_silent
+    home.run(CHEAP, 11 if is_silent else 1)
+    assert home.household.net_kw() == pytest.approx(1.0 + pump.power_kw)

@@ -85,8 +85,15 @@ def test_they_keep_it_beside_a_battery_too():
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a total power is counted at the nominal voltage"
+    strict=True, raises=AssertionError, reason="the least current is let through at the nominal voltage"
 )
+def test_a_car_at_its_least_current_keeps_the_fuse_at_a_low_voltage():
+    house = House(shows_amps=False, car=wallbox(does=lambda kw: kw * 212 / 230))
+    house.load_amps[0], house.volts = 36, 212
+    house.run(CHEAP)
+    assert house.over_s <= 2
+
+
 def test_a_meter_with_only_a_total_keeps_the_fuse_at_a_low_voltage():
     house = House(shows_amps=False, battery=battery())
     house.load_amps[0], house.volts = 22, 212
@@ -114,7 +121,7 @@ def test_a_cut_is_not_scaled_up_for_a_car_with_a_ceiling(phases, cars_phases, ca
     house.load_amps = [2, 0, 0][:phases]
     house.run(CHEAP, 2)
     house.run(CHEAP, at={40: house.switch(21)})
-    assert house.over_s == 1 and house.devices["car"].power_kw > 0
+    assert house.over_s == 1 and np.mean(house.fullest_amps[-250:]) > 23 + 3
 
 
 def test_nor_for_a_battery_with_one():
@@ -133,7 +140,8 @@ def test_a_second_load_is_not_taken_for_a_car_that_has_yet_to_report(
 ):
     house = House(fuse, phases, shows_amps=shows_amps, car=wallbox(car, phases, reports_every_s=60))
     house.load_amps = [2, 0, 0][:phases]
-    house.run(CHEAP, at={120: house.switch(oven), 123: house.switch(kettle)})
+    margin = 0.1 * fuse * (not shows_amps)
+    house.run(CHEAP, at={120: house.switch(oven - margin / 2), 123: house.switch(kettle + margin / 2)})
     assert house.over_s == 2 and house.devices["car"].power_kw > 0
 
 
@@ -201,7 +209,7 @@ def test_a_load_is_not_taken_for_a_battery_that_holds_and_reports():
     )
     house.run(CHEAP)
     house.fullest_amps.clear()
-    house.run(CHEAP, at={100: house.switch(5, 2), 101: house.switch(7, 2)})
+    house.run(CHEAP, at={100: house.switch(5, 2), 101: house.switch(7 + 2.5, 2)})
     assert house.ports["battery"].command.mode == "hold" and 0 < house.over_s <= REACTS_WITHIN_S
 
 

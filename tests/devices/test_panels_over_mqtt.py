@@ -5,10 +5,12 @@ import math
 import pytest
 
 from hushgrid.devices.adapters.settings import parse_device
+from hushgrid.market.reliefs import Relief
+from hushgrid.market.relieving import relieved
 from hushgrid.market.terms import NO_TERMS
 from hushgrid_testbed.mqtt_peer import MqttPeer
 from tests.devices.adapters import command, running
-from tests.devices.homes import envelope
+from tests.devices.homes import LIMITS, envelope
 from tests.devices.simulated_home import CHEAP, NEGATIVE, Device, SimulatedHome
 from tests.devices.support import mosquitto
 from tests.support import eventually, free_port
@@ -39,6 +41,18 @@ def test_they_give_more_sun_than_the_gate_saw_as_far_as_price_and_limits_let_the
     assert interval.devices_kw[21:] == pytest.approx([-given_kw] * 39)
     home.run(price, 3)
     assert "does not follow" not in home.shown("solar")
+
+
+@pytest.mark.parametrize(("bid_at", "given_kw"), [(NEGATIVE, 0), (CHEAP, 5.5)])
+def test_under_a_relief_they_rise_only_if_the_record_counts_on_all_their_sun(bid_at, given_kw):
+    panels = Panels({"kind": "solar", "peak_kw": 6}, {"available_kw": 1.0})
+    home = SimulatedHome(includes=[], solar=panels)
+    home.household.is_bid_fixed = True
+    home.rewrite = lambda bids: relieved(
+        bids, bids.agent == 0, Relief(1, 1, 0, 1, 1.0, 400.0), bid_at, None, LIMITS
+    )
+    (interval,) = home.run(CHEAP, at={20: lambda: panels.readings.update(available_kw=5.5)})
+    assert interval.devices_kw[21:] == pytest.approx([-given_kw] * 39)
 
 
 @pytest.mark.processes

@@ -69,11 +69,11 @@ def test_a_car_gets_what_its_phase_has_left_on_however_many_phases(chargers, car
     home = PhasedHome([5, 0, 0], {"car": range(cars)}, readings, car=device)
     *_, last = home.run(CHEAP, 18)
     assert max(home.seen) <= MOST_AMPS
-    margin_amps = 2.5 * (readings == PHASE_KW)
+    margin_amps = 2.5 * (readings != PHASE_AMPS)
     assert home.seen[-1] == pytest.approx(25 - margin_amps, abs=0.2) and last.error_kw < 0.1
 
 
-@pytest.mark.parametrize(("readings", "car_amps"), [((), 10), (PHASE_AMPS, 20)])
+@pytest.mark.parametrize(("readings", "car_amps"), [((), 7.5), (PHASE_AMPS, 20)])
 def test_a_meter_with_no_phases_is_taken_to_be_all_on_the_cars(readings, car_amps):
     home = PhasedHome([5, 5, 5], {"car": [0]}, readings, car=strong_charger(1))
     home.run(CHEAP, 2)
@@ -88,7 +88,8 @@ def test_an_oven_on_the_cars_phase_cuts_it_at_once_and_its_owner_is_told(reading
     home.run(CHEAP, at={20: lambda: home.house_amps.__setitem__(0, oven_amps)})
     assert home.run(CHEAP, 2)[-1].error_kw < 0.1
     assert sum(amps > MOST_AMPS for amps in home.seen) == 1
-    assert home.seen[-1] == pytest.approx(oven_amps + car_amps, abs=0.2)
+    margin_amps = 2.5 * (car_amps and not readings)
+    assert home.seen[-1] == pytest.approx(oven_amps + car_amps - margin_amps, abs=0.2)
     assert "fullest phase leaves" in home.shown("car")
 
 
@@ -117,7 +118,46 @@ def test_currents_that_cannot_be_right_give_way_to_the_safe_rule(wrong):
     for name in PHASE_AMPS:
         home.ports["base"].report(name, wrong)
     home.run(CHEAP)
-    assert 24 < max(home.seen) <= MOST_AMPS
+    assert 22 < max(home.seen) <= MOST_AMPS
+
+
+class LateHome(PhasedHome):
+    """Its meter is read every 4 s. Each reading comes as many seconds later as `late_s` says."""
+
+    def __init__(self, late_s, *arguments, **devices):
+        self._late_s, self._on_their_way = dict(zip(("power_kw", *PHASE_AMPS), late_s, strict=True)), []
+        super().__init__(*arguments, **devices)
+
+    def _read_meter(self):
+        if self.now % 4 == 1:
+            values = KW_PER_AMP * sum(self.amps()), *map(abs, self.amps())
+            self._on_their_way += [
+                (self.now + s, name, value)
+                for (name, s), value in zip(self._late_s.items(), values, strict=True)
+            ]
+        for at, name, value in self._on_their_way:
+            if at == self.now:
+                self.ports["base"].report(name, value)
+
+
+LATE_S = [(0, 1, 1, 1), (1, 0, 0, 0), (0, 0, 1, 2), (1, 2, 0, 1), (0, 3, 3, 3)]
+
+
+@pytest.mark.parametrize("late_s", LATE_S, ids=str)
+def test_currents_that_come_before_or_after_the_power_hold_back_neither_the_car_nor_the_sun(late_s):
+    devices = {"solar": with_phases(inverter(5), 3), "car": charger(60, 20)}
+    home = LateHome(late_s, [7, 4, 4], {"solar": range(3), "car": range(3)}, **devices)
+    home.run(DEAR)
+    for price, car_kw in [(CHEAP, 11.04), (DEAR, 0.0)] * 2:
+        assert home.run(price)[0].devices_kw == pytest.approx([car_kw - 5] * 60, abs=0.01)
+
+
+@pytest.mark.parametrize("late_s", LATE_S, ids=str)
+def test_an_oven_still_cuts_the_car_within_a_reading_or_two(late_s):
+    home = LateHome(late_s, [1, 0, 0], {"car": range(3)}, car=charger(60, 20))
+    home.run(CHEAP, 2)
+    home.run(CHEAP, at={20: lambda: home.house_amps.__setitem__(0, 15)})
+    assert 0 < sum(amps > MOST_AMPS for amps in home.seen) <= 8 and home.seen[-1] > 24
 
 
 def test_currents_with_no_sign_hold_back_neither_the_sun_nor_the_car():

@@ -8,6 +8,7 @@ from unittest import mock
 import pytest
 
 from hushgrid.devices.adapters.adapters import Adapters
+from hushgrid.devices.adapters.modbus import Modbus, Refused
 from hushgrid.devices.adapters.plant_registers import PlantLink
 from hushgrid.devices.adapters.port import Command
 from hushgrid.devices.adapters.settings import OcppConfig, parse_device
@@ -55,6 +56,89 @@ def test_a_wrong_address_is_named_and_a_lost_controller_is_silent():
             port.command = None
             eventually(lambda: port.fault is None)
         eventually(lambda: port.lost_link)
+
+
+class Registers:
+    """A controller that refuses a setpoint under `least_kw`, as its adapter's connection sees it."""
+
+    def __init__(self, output_kw, least_kw=0, is_readable=True):
+        self.output_kw, self.least_kw, self.is_readable = output_kw, least_kw, is_readable
+        self.held, self.writes, self.beating = {200: output_kw, 201: int(output_kw > 0)}, [], set()
+        device = parse_device("it", ENGINE | {"modbus": registers(502)}, "test")
+        self.port, self._link = device.port, PlantLink(device.wiring.modbus, device, self)
+
+    def read(self, unit, address, count, is_input=False):
+        if self.output_kw is None if is_input else not self.is_readable:
+            raise Refused("Modbus exception 2")
+        return (1000 * self.output_kw).to_bytes(4) if is_input else self.held[address].to_bytes(2)
+
+    def write(self, unit, address, data):
+        if address == 200 and int.from_bytes(data) < self.least_kw:
+            raise Refused("Modbus exception 3")
+        self.held[address] = int.from_bytes(data)
+        self.writes.append(address)
+
+    def serve(self, command, seconds=1):
+        self.port.command = command
+        for _ in range(seconds):
+            self._link._serve()
+        return self.held[200], self.held[201]
+
+
+@pytest.mark.parametrize(("least_kw", "gives_output"), [(2000, True), (9000, True), (0, False)])
+def test_an_order_to_stop_gets_through_whatever_else_is_refused(least_kw, gives_output):
+    plant = Registers(5000, least_kw)
+    plant.output_kw = 5000 if gives_output else None
+    assert plant.serve(told(0.0, run=False))[1] == 0 and plant.writes[0] == 201 and 202 in plant.writes
+
+
+def test_a_controller_that_takes_no_setpoint_below_the_least_output_is_given_that_least():
+    plant = Registers(5000, least_kw=2000)
+    assert plant.serve(told(-500.0), 5) == (2000, 1) and plant.port.fault is None
+    assert plant.writes.count(200) == 1
+
+
+def test_no_engine_is_started_while_its_setpoint_is_refused():
+    plant = Registers(0, least_kw=9000)
+    assert plant.serve(told(-2000.0))[1] == 0 and "refuses a write to register 200" in plant.port.fault
+
+
+@pytest.mark.parametrize("is_readable", [True, False])
+def test_only_the_heartbeat_is_written_again_while_nothing_changes(is_readable):
+    plant = Registers(3000, is_readable=is_readable)
+    plant.serve(command := told(-4000.0), 10)
+    assert sorted(plant.writes) == [200, 201, *[202] * 10]
+    plant.held[200] = 0
+    assert plant.serve(command if is_readable else command._replace(ends_at=command.ends_at + 300)) == (
+        4000,
+        1,
+    )
+
+
+def test_an_engine_that_has_stopped_is_not_told_to_go_on():
+    assert Registers(0).serve(told(-4000.0)._replace(only_goes_on=True)) == (0, 0)
+
+
+def test_a_value_that_is_refused_is_not_written_word_by_word():
+    modbus = Modbus("127.0.0.1", 502)
+    request = modbus._request = mock.Mock(side_effect=Refused("Modbus exception: 3"))
+    with pytest.raises(Refused):
+        modbus.write(1, 200, bytes(4))
+    assert request.call_count == 1
+
+
+def test_silent_units_leave_the_gateway_free_for_a_heartbeat():
+    modbus, waits_s = Modbus("127.0.0.1", 502), []
+    modbus.beating |= {1, 2, 3}
+    modbus._client = mock.Mock(**{"socket.settimeout": waits_s.append, "read.return_value": bytes(2)})
+    for unit in 1, 2, 3:
+        modbus.read(unit, 0, 1)
+    modbus._client.read.side_effect = TimeoutError
+    for unit in [2, 3] * 25:
+        with pytest.raises(TimeoutError):
+            modbus.read(unit, 0, 1)
+    assert max(waits_s) <= 3 and waits_s[3:5] == [1, 1]
+    assert [modbus.takes_its_turn(unit) for unit in (2, 3, 1)] == [True, False, True]
 
 
 @pytest.mark.parametrize(

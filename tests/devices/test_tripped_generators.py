@@ -28,7 +28,7 @@ def run(home, intervals):
     for _ in range(intervals):
         (interval,) = home.run(DEAR)
         told_kw, did_kw = home.ports["it"].command.setpoint_kw, interval.devices_kw[-1]
-        steps.append(Step(interval.counted_kw, told_kw, did_kw, home.household.has_a_failing_generator))
+        steps.append(Step(interval.counted_kw, told_kw, did_kw, home.household.generators.are_failing))
     assert [step.told_kw for step in steps] == pytest.approx([step.counted_kw for step in steps])
     return steps
 
@@ -51,25 +51,72 @@ def test_a_trip_late_in_an_interval_is_reported_at_the_next_gate_too():
     assert run(home, 1)[0].is_failing
 
 
-@pytest.mark.parametrize(("by_hand_kw", "intervals"), [(0, 12), (-2000, 4)], ids=["by itself", "by hand"])
-def test_one_that_is_mended_comes_back(by_hand_kw, intervals):
+@pytest.mark.parametrize("way", ["started by hand", "taken out and put back"])
+def test_one_that_is_mended_comes_back(way):
     home = plant(-3000)
     run(home, 2)
     home.devices["it"].does = lambda _: 0.0
     run(home, 3)
-    home.devices["it"].does = lambda kw: min(kw, by_hand_kw)
-    last = run(home, intervals)[-1]
+    home.devices["it"].does = lambda kw: min(kw, -2000 * (way == "started by hand"))
+    home.household.generators.are_out = way == "taken out and put back"
+    home.household.tick()
+    home.household.generators.are_out = False
+    last = run(home, 4 if way == "started by hand" else 7)[-1]
     assert last.did_kw == pytest.approx(-3000) and not last.is_failing and not home.shown("it")
 
 
-def test_one_that_stays_down_stays_reported_through_its_retries_and_a_restart():
+def test_one_that_stays_down_stays_reported_and_is_never_counted_again_even_after_a_restart():
     home = plant(-3000)
     run(home, 2)
     home.devices["it"].does = lambda _: 0.0
     steps = run(home, 25)[1:]
     home.restart()
-    steps += run(home, 2)
-    assert all(step.is_failing for step in steps) and any(step.told_kw for step in steps[2:])
+    steps += run(home, 14)
+    assert all(step.is_failing for step in steps) and not any(step.counted_kw for step in steps[1:])
+
+
+@pytest.mark.parametrize("loss", ["link", "broker", "readings"])
+def test_one_that_can_not_be_reached_is_not_counted_and_is_reported_until_it_is_back(loss):
+    home = plant(-3000)
+    run(home, 2)
+    port = home.ports["it"]
+    home.devices["it"].is_online = False
+    {"link": port.lose_link, "broker": port.lose_broker, "readings": str}[loss]("silent: it is lost")
+    home.run(DEAR)
+    for _ in range(3):
+        assert home.run(DEAR)[0].counted_kw == 0 and home.household.generators.are_failing
+        assert home.household.status().devices["it"].generator.state == "failing"
+    home.devices["it"].is_online, port.fault = True, None
+    port.regain_broker()
+    home.run(DEAR)
+    assert run(home, 1) == [(-3000, -3000, -3000, False)]
+
+
+def test_a_link_that_is_lost_just_before_a_gate_costs_the_confirmation_but_not_the_setpoint():
+    home = plant(-3000)
+    home.run(DEAR, at={PERIOD_S - 3: lambda: home.ports["it"].lose_link("silent: it is lost")})
+    assert run(home, 1) == [(-3000, -3000, -3000, True)]
+
+
+def ramping(up_kw_per_min, from_kw, **table):
+    device = Device(ENGINE | {"max_kw": 20_000} | table, own_kw=-from_kw, power_kw=-from_kw)
+    device.does = lambda kw: max(kw, device.power_kw - up_kw_per_min / 60)
+    return SimulatedHome(0.0, includes=[], it=device)
+
+
+def test_one_that_ramps_too_slowly_is_reported_and_then_bid_at_its_own_pace():
+    steps = run(ramping(750, 2000, ramp_kw_per_min=2500), 8)
+    assert [step.is_failing for step in steps[1:3]] == [True, True]
+    assert all(step.counted_kw == pytest.approx(step.did_kw, rel=0.03) for step in steps[2:])
+    assert steps[-1].did_kw < -7500
+
+
+def test_with_unequal_ramps_and_old_readings_it_still_moves_by_its_slower_ramp():
+    home = ramping(100, 1000, ramp_kw_per_min=100, ramp_down_kw_per_min=1000)
+    home.devices["it"].reports_every_s = 20
+    home.now += 10
+    steps = run(home, 6)
+    assert steps[-1].did_kw < -1400 and not any(step.is_failing for step in steps)
 
 
 def test_one_that_takes_three_intervals_to_start_does_start():

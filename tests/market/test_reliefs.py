@@ -1,6 +1,7 @@
 """Which reliefs may be called, the loop's steps, and what a home makes of a step."""
 
 import random
+from collections import Counter
 
 import numpy as np
 import pytest
@@ -10,11 +11,12 @@ from hushgrid.market import reliefs
 from hushgrid.market.bids import Bids, Row
 from hushgrid.market.connection import Terms
 from hushgrid.market.controls import REFUSED, AtGate, Order, Posted
+from hushgrid.market.dispatch import Schedule, dispatch
 from hushgrid.market.event_rules import EventRules
 from hushgrid.market.events import Call, Programme
 from hushgrid.market.outlook import DAY, HOUR
 from hushgrid.market.reliefs import Relief, ReliefCall
-from hushgrid.market.relieving import relieved
+from hushgrid.market.relieving import GIVES_WAY_FOR, relieved
 from hushgrid.market.rewriting import ON_OR_OFF
 from hushgrid.market.setpoints import Setpoints
 
@@ -122,9 +124,18 @@ def fixed_kw(
     told = (zeros, np.arange(2), np.array([7.0, last_kw or 0.0]), zeros, zeros > 0, np.zeros(2))
     last = None if last_kw is None else Setpoints(11, "", price, ("base", "car"), *told)
     fixed = relieved(bids, bids.agent == 0, replace(RELIEF, step_kw=step_kw), price, last, LIMITS)
-    assert (fixed.p_max_kw - fixed.p_min_kw).tolist() == [0] * (len(rows) + 1) + [4]
-    assert fixed.p_max_kw[-2] == 9 and (fixed.physical_kw == bids.physical_limits_kw).all()
-    return pytest.approx(fixed.p_max_kw[:-2].tolist())
+    most_kw, least_kw = (by_device(fixed, fixed.power_kw(at, LIMITS)) for at in (-np.inf, np.inf))
+    assert most_kw == least_kw | {(1, "car"): 4} and least_kw[1, "car"] == 0 and most_kw[0, "base"] == 9
+    assert by_device(fixed, fixed.physical_kw[:, 0]) == by_device(bids, bids.p_min_kw)
+    assert by_device(fixed, fixed.physical_kw[:, 1]) == by_device(bids, bids.p_max_kw)
+    return pytest.approx([most_kw[0, row[0]] for row in rows])
+
+
+def by_device(bids: Bids, row_kw: np.ndarray) -> dict[tuple[int, str], float]:
+    powers_kw = Counter()
+    for agent, device, power_kw in zip(bids.agent.tolist(), bids.device, row_kw, strict=True):
+        powers_kw[agent, bids.names[device]] += power_kw
+    return dict(powers_kw)
 
 
 @pytest.mark.parametrize(
@@ -145,6 +156,45 @@ def test_a_home_takes_the_step_but_keeps_its_duties_and_what_is_worth_the_premiu
     rows, step_kw, last_kw, due_kw
 ):
     assert fixed_kw(rows, step_kw, last_kw) == due_kw
+
+
+BATTERIES = Bids.from_rows(
+    [Row(home, "battery", *row) for home in range(10) for row in ((5, 0, 20, 40), (0, -5, 120, 200))]
+)
+
+
+def played(homes: int, least_kw: float, most_kw: float, price: float) -> list[float]:
+    """Returns the imbalance of each interval, on an island that can balance only so much of the batteries."""
+    relief, last, imbalances_kw = replace(RELIEF, homes=homes), None, []
+    for interval in range(48):
+        lately_kw = imbalances_kw[-GIVES_WAY_FOR:]
+        bids = relieved(BATTERIES, BATTERIES.agent >= 0, relief, price, last, LIMITS, lately_kw)
+        load_kw = bids.power_kw(price, LIMITS).sum()
+        imbalances_kw.append(0.0 if interval < 2 else load_kw - np.clip(load_kw, least_kw, most_kw))
+        schedule = Schedule(interval, "", price, None if imbalances_kw[-1] else (price, price))
+        last = dispatch(bids, schedule, bids.agent[:0], last, LIMITS, 12)
+    return imbalances_kw
+
+
+@pytest.mark.parametrize(
+    ("homes", "least_kw", "most_kw", "price", "most_stale"),
+    [(10, -99, 30, 10, 2), (10, -20, 99, 300, 2), (100, -99, 30, 10, 8), (10, 20, 30, 10, 8)],
+    ids=["a shortage", "a surplus", "few homes can give way", "a narrow range"],
+)
+def test_fixed_loads_give_way_to_an_imbalance_and_do_not_soon_bring_it_back(
+    homes, least_kw, most_kw, price, most_stale
+):
+    assert 0 < np.count_nonzero(played(homes, least_kw, most_kw, price)) <= most_stale
+
+
+def test_a_relieved_home_holds_its_setpoint_and_not_its_new_bid():
+    def bids_at(price):
+        return relieved(BATTERIES, BATTERIES.agent >= 0, RELIEF, price, None, LIMITS)
+
+    nobody = BATTERIES.agent[:0]
+    last = dispatch(bids_at(100.0), Schedule(30, "", 10.0, (10.0, 10.0)), nobody, None, LIMITS, 12)
+    held = dispatch(bids_at(10.0), Schedule(31, None, 10.0), nobody, last, LIMITS, 12)
+    assert bids_at(10.0).power_kw(10.0, LIMITS).sum() == 50 and not held.setpoint_kw.any()
 
 
 def test_a_bid_that_makes_no_sense_stays_refused():

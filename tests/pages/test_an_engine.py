@@ -124,7 +124,7 @@ def test_they_start_and_are_shown_and_one_ramps_down_and_out_at_a_set_time(tmp_p
         page.shows("#units", "Mill Lane: gas", "generator 12: diesel", "180.0 kW, with 0.0 kW of headroom")
 
         def kept() -> dict:
-            return json.loads((station.market.machine("host-2") / "data/devices.json").read_text())
+            return json.loads((station.market.machine("host-2") / "data/devices.json").read_text())[1]["gas"]
 
         before = kept()
         station.restart("host-2")
@@ -136,7 +136,9 @@ def test_they_start_and_are_shown_and_one_ramps_down_and_out_at_a_set_time(tmp_p
         page.drops("#outages", "pending")
         page.look("engines")
         later = station.outage()
-        assert -0.01 <= later["starts_at"] - starts_at < PERIOD_S and kept() == before
+        assert -0.01 <= later["starts_at"] - starts_at < PERIOD_S
+        since, could_have_rested_by = kept()["running since"], before["seen in"] + 5
+        assert since == before["running since"] or since > could_have_rested_by
         station.restore_the_coordinator(tmp_path / "backup.db")
         assert station.outage() == later
         page.shows("#state", "Fresh")

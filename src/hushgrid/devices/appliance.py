@@ -4,7 +4,7 @@ import logging
 import math
 from collections import deque
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import takewhile
 from statistics import fmean
 from typing import NamedTuple
@@ -13,8 +13,17 @@ import msgspec
 import numpy as np
 
 from hushgrid.devices import engine_states, lessons
-from hushgrid.devices.adapters.port import DeviceProblem, Port
-from hushgrid.devices.following import Build, Response, Seen, for_the_next_car, is_near, judged
+from hushgrid.devices.adapters.port import Command, DeviceProblem, Port
+from hushgrid.devices.following import (
+    USUAL_ERROR,
+    Build,
+    Reach,
+    Response,
+    Seen,
+    for_the_next_car,
+    is_near,
+    judged,
+)
 from hushgrid.devices.limits import METER_NOISE_KW, SAME_KW, Claim, Rank
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.battery import Battery
@@ -37,6 +46,10 @@ SLOWEST_CAR_KW = 3.68
 """Nearly every car can take 16 A on one phase."""
 _FOLLOWED = "followed at"
 """Kept by a car's port: the rating under which it has followed a command of more than that, in this stay."""
+_WARMS_UP_WITHIN = 6
+"""In intervals. An engine that stays below its least output for longer is stopped."""
+_LAGS_S = 10.0
+"""A generator may set out this much after its command."""
 _NO_PEAK = Sample(0.0, -math.inf)
 
 Switched = SwitchedHeatPump | WaterHeater
@@ -96,11 +109,21 @@ class Appliance:
     leaves_in_h: float = 0.0
     """Of a car, when it was last judged. So the order of cars does not change between gates."""
     state: engine_states.State | None = None
-    """Of an engine, once it has been read at a gate."""
+    """Of an engine, once it has been read."""
+    intent: engine_states.Intent | None = None
+    """The change that an engine has bid for, until a record takes it."""
+    intervals_below_least: int = 0
+    """For how long an engine has been known to fall short of its least output."""
+    is_just_let_go: bool = False
+    """It is a generator that was steered until this gate. Nobody knows yet what its own default does."""
+    has_left_its_line: bool = False
+    """It is a generator that was let go, and ended the last interval far from what it was bid at."""
+    is_out: bool = False
+    """It is a generator that the newest record lists as out."""
     is_ramping_out: bool = False
     """It is a generator whose outage has begun."""
     is_switched_off: bool = False
-    """It is a generator that is out. It still bids, since it may be back at any gate."""
+    """It is out, and a fresh record has lacked it. It still bids, since it may be back at any gate."""
     bidding: TimedCalls = field(default_factory=TimedCalls)
     planning: TimedCalls = field(default_factory=TimedCalls)
     """Apart, so that a late plan costs no bid."""
@@ -109,8 +132,8 @@ class Appliance:
     def recalled(cls, name: str, port: Port) -> "Appliance":
         """Returns one that knows what was learnt of it before a restart."""
         peak = _NO_PEAK._replace(value=lessons.recalled_peak_kw(port))
-        state = engine_states.recalled(port) if isinstance(port.model, Engine) else None
-        return cls(name, port, response=lessons.recalled(port), stay_peak=peak, state=state)
+        state, intent = engine_states.recalled(port) if isinstance(port.model, Engine) else (None, None)
+        return cls(name, port, response=lessons.recalled(port), stay_peak=peak, state=state, intent=intent)
 
     @property
     def is_meter(self) -> bool:
@@ -123,21 +146,52 @@ class Appliance:
     @property
     def is_on(self) -> bool:
         """Returns whether a generator is bid to give power. An engine with no state goes on as it is."""
-        if isinstance(engine := self.port.model, Engine):
-            return self.state.is_on if self.state else engine.is_giving(self.port.fixed_kw())
-        return not self.is_ramping_out
+        if not isinstance(engine := self.port.model, Engine):
+            return not self.is_ramping_out
+        if self.intent:
+            return self.intent.phase == "loading"
+        return self.state.is_on if self.state else engine.is_giving(self.port.fixed_kw())
 
     @property
     def has_tripped(self) -> bool:
         return self.state is not None and self.state.phase == "tripped"
 
-    def is_to_run(self, power_kw: float) -> bool | None:
-        """Returns what an engine is told beside that setpoint. One that won't ramp down is told to stop."""
+    @property
+    def can_not_load(self) -> bool:
+        """It is an engine that has had its time to warm up, and still falls short of its least output."""
+        return self.intervals_below_least > _WARMS_UP_WITHIN
+
+    @property
+    def is_failing(self) -> bool:
+        """It is a generator that can't be read or reached, or did not do as it was told."""
+        is_off_its_line = self.response.strays or self.response.was_far_off or self.has_left_its_line
+        return bool(self.problem or self.port.cut_off or is_off_its_line or self.is_just_let_go)
+
+    def note_its_freedom(self) -> None:
+        """Call at a gate, while a generator still has the bid and the setpoint of the last interval."""
+        was_let_go, line_kw = self.held_kw is None, float(limits_kw(self.bid_or_guess)[0])
+        self.is_just_let_go = self.is_let_go and not was_let_go and not self.is_switched_off
+        seen = Seen(line_kw, line_kw, line_kw, self.port.fixed_kw())
+        self.has_left_its_line = self.is_let_go and was_let_go and seen.is_far_off
+
+    def unreached(self, allowed_s: float) -> str | None:
+        """Says so if it has been cut off for longer than that, or is a generator whose readings have stopped.
+
+        Other devices may report only when their power changes.
+        """
+        if self.port.cut_off_s > allowed_s:
+            return self.port.cut_off
+        is_silent = self.is_a_generator and self.port.is_overdue(allowed_s)
+        return self.port.silence or "silent: its readings have stopped" if is_silent else None
+
+    def with_its_run(self, command: Command) -> Command:
+        """Adds whether an engine is to turn. One that won't ramp down is told to stop."""
         if not isinstance(self.port.model, Engine):
-            return None
-        is_starting = self.state is not None and self.state.phase == "starting"
-        is_unloading = power_kw < 0 and not self.response.strays
-        return not self.is_switched_off and (self.is_on or is_starting or is_unloading)
+            return command
+        if (state := self.state) is None or state.is_at_rest or self.is_switched_off:
+            return command._replace(run=False)
+        run = state.phase != "stopping" or (command.setpoint_kw < 0 and not self.response.strays)
+        return command._replace(run=run, only_goes_on=run and state.has_given)
 
     @property
     def is_an_idle_car(self) -> bool:
@@ -179,6 +233,9 @@ class Appliance:
         model = self.port.model
         if isinstance(model, Battery) and not self.may_export:
             model = msgspec.structs.replace(model, export=False)
+        if isinstance(model, Generator) and (pace := self.response.pace) < 1:
+            up, down = pace * model.ramp_kw_per_min, pace * model.down_kw_per_min
+            return msgspec.structs.replace(model, ramp_kw_per_min=up, ramp_down_kw_per_min=down)
         draws, gives = (max(1.0, reach.share) for reach in (self.response.draws, self.response.gives))
         if isinstance(model, Switched) and draws > 1:
             return msgspec.structs.replace(model, max_kw=draws * model.max_kw)
@@ -244,6 +301,10 @@ class Appliance:
     def model_bid(self, outlook: Outlook) -> list[Segment]:
         """Raises `DeviceProblem`."""
         outlook = outlook._replace(read_at=self.port.read_at(), is_on=self.is_on)
+        if self.is_a_generator and (last := self.port.powers.last):
+            commands = self._unbroken_commands(last.at, max(last.at, outlook.starts_at))
+            if told_kw := [told.low_kw for told in commands]:
+                outlook = outlook._replace(told_kw=(min(told_kw), max(told_kw)))
         model, reading = self.measured_model, self.port.last_reading()
 
         def segments() -> list[Segment]:
@@ -271,6 +332,13 @@ class Appliance:
                 return least_kw, float(car.max_amps * car.kw_per_amp)
             case Generator() as generator:
                 return min(least_kw, -float(generator.max_kw)), most_kw
+        return least_kw, most_kw
+
+    def shown_limits_kw(self, bid: list[Segment]) -> tuple[float, float]:
+        """Returns those of the same, as far as it has shown that it follows. An engine keeps its least."""
+        least_kw, most_kw = self.response.limits_kw(*self.tellable_kw(bid))
+        if isinstance(engine := self.port.model, Engine):
+            least_kw = min(least_kw, -float(engine.min_kw) * self.is_on)
         return least_kw, most_kw
 
     def to_tell_kw(self, power_kw: float) -> float:
@@ -329,6 +397,13 @@ class Appliance:
         """Those that were in force at some time between the two."""
         return [told for told in self.told if told.at <= end and told.until > start]
 
+    def _unbroken_commands(self, start: float, end: float) -> list[Told]:
+        """Returns the same, or none if it was on its own at any time between."""
+        commands = self.commands(start, end)
+        ends = [start, *(told.until for told in commands)]
+        has_a_gap = ends[-1] < end or any(told.at > at for told, at in zip(commands, ends, strict=False))
+        return [] if has_a_gap else commands
+
     def doubt_if_beyond_its_command(self, sign: int, now: float) -> None:
         """Doubts it if its last reading is above its command, or with a `sign` of -1 below."""
         sample = self.port.powers.last
@@ -349,11 +424,7 @@ class Appliance:
 
         A battery that follows the house may also do whatever that has called for from `called_since` on.
         """
-        commands = self.commands(sample.at - settle_s, sample.at)
-        ends = [sample.at - settle_s, *(told.until for told in commands)]
-        if not commands or ends[-1] < sample.at:
-            return None
-        if any(told.at > end for told, end in zip(commands, ends, strict=False)):
+        if not (commands := self._unbroken_commands(sample.at - settle_s, sample.at)):
             return None
         calls = self.called_for.around(min(called_since, sample.at - settle_s), sample.at)
         called_kw = [call.value for call in calls]
@@ -362,14 +433,32 @@ class Appliance:
             powers_kw.append(self._way_kw(commands[0], sample.at - settle_s)[1])
         return Seen(commands[-1].kw, min(powers_kw), max(powers_kw), sample.value)
 
-    def _way_kw(self, told: Told, at: float) -> tuple[float, float]:
-        """Returns a generator's power as it got that command, and where half its ramp takes it by then."""
-        generator = self.port.model
-        assert isinstance(generator, Generator)
+    def _way_kw(self, told: Told, at: float, pace: float = 0.5) -> tuple[float, float]:
+        """Returns a generator's power as it got that command, and where that pace takes it by then."""
         from_kw = self.port.powers.around(told.at, told.at)[0].value
-        ramp = generator.ramp_kw_per_min if told.low_kw < from_kw else generator.down_kw_per_min
-        moved_kw = float(ramp) / 120 * (at - told.at)
+        moved_kw = pace * self._ramp_kw_per_s(told.low_kw < from_kw) * max(0.0, at - told.at)
         return from_kw, min(max(told.low_kw, from_kw - moved_kw), from_kw + moved_kw)
+
+    def _pace_if_behind(self, sample: Sample, settle_s: float) -> float | None:
+        """Returns the share of its ramp that a generator kept, if the whole would have it much further on."""
+        told = self.commands(sample.at - settle_s, sample.at)[0]
+        if any(later.low_kw != told.low_kw for later in self.commands(told.at, sample.at)[1:]):
+            return None
+        from_kw, due_kw = self._way_kw(told, sample.at - min(_LAGS_S, settle_s / 3), pace=1.0)
+        if is_near(from_kw, due_kw):
+            return None
+        behind_kw = (due_kw - sample.value) * math.copysign(1.0, due_kw - from_kw)
+        if behind_kw <= USUAL_ERROR * abs(due_kw) or is_near(sample.value, due_kw):
+            return None
+        halfway_at = (told.at + sample.at) / 2  # one that has met a ceiling has stood still since
+        halfway = self.port.powers.around(halfway_at, halfway_at)[0]
+        full_kw = self._ramp_kw_per_s(due_kw < from_kw) * (sample.at - halfway.at)
+        return (sample.value - halfway.value) / math.copysign(full_kw, due_kw - from_kw) if full_kw else 0.0
+
+    def _ramp_kw_per_s(self, is_rising: bool) -> float:
+        generator = self.measured_model
+        assert isinstance(generator, Generator)
+        return float(generator.ramp_kw_per_min if is_rising else generator.down_kw_per_min) / 60
 
     def _by_its_progress(self, seen: Seen, at: float, settle_s: float) -> Seen:
         """A generator that has hardly moved is not on its way, however little its ramp asks of it."""
@@ -403,12 +492,26 @@ class Appliance:
                 and seen.did_kw > METER_SLACK * SLOWEST_CAR_KW
             ):
                 self.port.kept[_FOLLOWED] = self.port.rated_kw
+        if isinstance(model, Engine):
+            self._judge_its_warming(model)
         self.earlier_duty_kw = max(0.0, float(limits_kw(self.own_bid)[0]))
         lessons.keep(self.port, self.response, self.stay_peak.value)
         if self.response.problem and not before.problem:
             log.warning("%s %s", self.name, self.response.problem)
         after = self.response
-        return (before.draws, before.gives, had_shown) != (after.draws, after.gives, self.has_shown_its_power)
+        has_a_new_reach = (before.draws, before.gives, before.pace) != (after.draws, after.gives, after.pace)
+        return has_a_new_reach or had_shown != self.has_shown_its_power
+
+    def _judge_its_warming(self, engine: Engine) -> None:
+        """A cap below its least output says nothing of what it can do once it is warm, or in its next run."""
+        least_kw = float(engine.min_kw)
+        is_capped = self.response.gives.cap_kw < least_kw
+        is_over = -self.port.fixed_kw() > (1 - USUAL_ERROR) * least_kw or not (
+            self.state and self.state.has_given
+        )
+        if is_capped and is_over:
+            self.response = replace(self.response, gives=Reach(), miss=None, pace=1.0)
+        self.intervals_below_least = self.intervals_below_least + 1 if is_capped and not is_over else 0
 
     def _seen(self, settle_s: float) -> Seen | None:
         """Its newest reading, unless those since the last gate are right on average.
@@ -424,6 +527,7 @@ class Appliance:
             return None
         if isinstance(self.port.model, Generator):
             seen = self._by_its_progress(seen, samples[-1].at, settle_s)
+            seen = seen._replace(pace=self._pace_if_behind(samples[-1], settle_s))
         least_kw, most_kw = map(float, limits_kw(self.own_bid))
         if self.earlier_duty_kw > max(0.0, seen.high_kw) + SAME_KW:
             least_kw = seen.high_kw
@@ -456,5 +560,5 @@ def _build_of(model: Model) -> Build:
     if isinstance(model, Car):
         return Build(parts=model.phases, margin_kw=METER_SLACK * float(model.kw_per_amp))
     if isinstance(model, Generator):
-        return Build(is_a_generator=True)
+        return Build(is_a_generator=True, is_an_engine=isinstance(model, Engine))
     return Build(isinstance(model, Battery), 1 if isinstance(model, Switched | ModalBattery) else None)

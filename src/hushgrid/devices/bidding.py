@@ -3,6 +3,8 @@
 Rules:
 - A device with a problem is bid as fixed load, left to its own default, and reported. It spoils no other bid.
 - So is every device while its owner has paused the home. Outside a peak event, nobody can tell.
+- A device that can't be reached has a problem. If it is a generator, nothing is counted of it. Nor
+  is anything of an engine in the interval in which it is let go.
 - A device is bid at no more than it has shown that it does (`following`), and a meter at what is left of its
   reading after the devices that it includes (`metering`).
 - At any price the devices keep the main fuse (`phases`) and the envelope, at every instant (`limits`).
@@ -27,6 +29,7 @@ import numpy as np
 from hushgrid.devices.adapters.port import DeviceProblem, Port
 from hushgrid.devices.appliance import SLOWEST_CAR_KW, Appliance
 from hushgrid.devices.crowding import crowded_h
+from hushgrid.devices.generating import cover_for_its_hold
 from hushgrid.devices.limits import (
     OBEYS_WITHIN_S,
     SAME_KW,
@@ -41,6 +44,7 @@ from hushgrid.devices.limits import (
 from hushgrid.devices.metering import meters_of
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
+from hushgrid.devices.models.engine import Engine
 from hushgrid.devices.models.generator import Generator
 from hushgrid.devices.models.model import METER_SLACK, Outlook, Segment, fixed, limits_kw, to_bids
 from hushgrid.devices.own_power import (
@@ -188,6 +192,8 @@ class Bidder:
                 with suppress(DeviceProblem):  # it fell silent a moment ago
                     device.bid = self.bid_of(device, outlook)
         keep_the_sun_for_batteries(self.counted, self.rest_kw())
+        for device in self.counted:
+            self.cover_its_hold(device, outlook)
         if imbalance_kw:
             self._move_generators(outlook, is_short=imbalance_kw > 0)
         self._give_cars_the_room(outlook)
@@ -199,6 +205,10 @@ class Bidder:
         """Raises `DeviceProblem`. It also renews the device's `own_bid`."""
         device.own_bid = self._own_bid(device, outlook)
         return self._as_measured(device, device.own_bid)
+
+    def cover_its_hold(self, device: Appliance, outlook: Outlook) -> None:
+        if cover := cover_for_its_hold(device, 60 * outlook.interval_h, self._limits):
+            device.bid = [*device.bid, cover]
 
     def rows(self, narrowed: bool = False) -> Bids:
         """A car's duty that is below its least current keeps the others out of the room that it peaks in."""
@@ -227,6 +237,8 @@ class Bidder:
                 log.warning("%s is bid as fixed load: %s", device.name, problem)
             device.problem = str(problem)
         device.paused = device.port.paused and not device.is_meter
+        if is_new_interval and device.is_a_generator:
+            device.note_its_freedom()
         if is_new_interval and device.judge(self.settle_s):
             with suppress(DeviceProblem):
                 device.own_bid = self._own_bid(device, outlook)
@@ -239,15 +251,24 @@ class Bidder:
     def _as_measured(self, device: Appliance, bid: list[Segment]) -> list[Segment]:
         if (meter := self.meters.get(device)) and (meter.included or device.is_unsteered):
             return [fixed(meter.rest_kw())]
+        may_stop = device.is_just_let_go and isinstance(device.port.model, Engine)  # its `run` ends
+        if (
+            device.is_a_generator
+            and (may_stop or device.unreached(self.settle_s))
+            and self._unmetered([device])
+        ):
+            return [fixed(0.0)]
         if device.is_unsteered:
             return [fixed(device.port.fixed_kw())]
-        least_kw, most_kw = device.response.limits_kw(*device.tellable_kw(bid))
+        least_kw, most_kw = device.shown_limits_kw(bid)
         if self.blind_meters():
             most_kw = min(most_kw, max(0.0, float(limits_kw(bid)[0])))
         return capped(bid, least_kw, most_kw)
 
     def _own_bid(self, device: Appliance, outlook: Outlook) -> list[Segment]:
         """A generator's prices are its owner's. The others' follow the outlook, which a spike widens."""
+        if not device.is_meter and (problem := device.unreached(self.settle_s)):
+            raise DeviceProblem(problem)
         if isinstance(device.port.model, Car):
             planned_kw = self._to_plan_on_kw(device, float(outlook.import_kw))
             lost_h = crowded_h(device, planned_kw, self.counted, self.rooms)
@@ -300,6 +321,7 @@ class Bidder:
             room_kw = max(0.0, room.export_kw + duty_kw if is_short else room.import_kw - duty_kw)
             with suppress(DeviceProblem):  # it fell silent a moment ago
                 narrowed = self._as_measured(device, self._own_bid(device, outlook._replace(room_kw=room_kw)))
+                narrowed = narrowed + [fixed(0.0)] * (len(device.bid) - len(narrowed))  # for its cover
                 device.narrowed = None if narrowed == device.bid else narrowed
             power_kw = min(0.0, device.port.fixed_kw())
             nearest_kw = float(np.clip(power_kw, *limits_kw(device.narrowed or device.bid)))

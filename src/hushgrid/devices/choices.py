@@ -213,7 +213,7 @@ class Choices:
     def _count_down(self, control: Control, wall_s: float) -> None:
         """A departure that passes while the car still needs charge stays passed, so the car hurries."""
         port = self._devices[name := control.device].port
-        time_of_day = port.departure
+        port.counts_down_to = time_of_day = port.departure
         note = f"departure {time_of_day:%H:%M}" if time_of_day else ""
         is_a_new_stay = self._has_been_out(name) or self._has_its_stay_ended(control)
         self._note_the_stay(control)

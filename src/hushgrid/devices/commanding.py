@@ -26,6 +26,7 @@ class Orders(NamedTuple):
     """A device that is not in it runs on its own."""
     is_stale: bool = True
     price: float | None = None
+    """That at which the setpoints were bid. None if there is none, or a relief fixed the bid at another."""
     fee: float = 0.0
     cut: Collection[Appliance] = ()
     """The devices whose setpoints are cut to a later bid than the one that they came from."""
@@ -103,7 +104,7 @@ class Commander:
         command = Command(
             device.to_tell_kw(steering.power_kw), is_stale, lapse.ends_at, lapse.ends_at + GRACE_S
         )
-        command = command._replace(run=device.is_to_run(steering.power_kw))
+        command = device.with_its_run(command)
         if isinstance(device.port.model, ModalBattery):
             command = command._replace(mode=self._note_mode(device, steering, lapse, now))
         else:

@@ -9,7 +9,8 @@ At each gate its readings are held against its command. After two misses it is o
   the price calls for, so it is steered again as soon as it shows that it follows.
 
 A generator's setpoint is in the ledger. So one that strays is told what it is bid at, and is retried by being
-bid in full.
+bid in full. One that gives nothing is not retried until it moves, or the operator has had it out. Only one
+that may just be slow to start gets a second try by itself. One that ramps too slowly is bid at its own pace.
 """
 
 import math
@@ -27,6 +28,7 @@ _LEAST_RETRY_KW = 0.5
 _FIRST_WAIT = 12
 _LONGEST_WAIT = 48
 """In intervals, before a device is retried. The wait doubles each time that the device falls short again."""
+_LEAST_PACE = 0.05
 _INTERVALS_TO_START = 3
 """A generator that has once strayed may just be slow to start, so from then on it gets so many more."""
 
@@ -40,6 +42,8 @@ class Seen(NamedTuple):
     did_kw: float
     stood_still: bool = False
     """It is a generator that did not set out for its setpoint."""
+    pace: float | None = None
+    """The share of its ramp at which a generator moved, if that has left it far behind."""
 
     @property
     def is_a_miss(self) -> bool:
@@ -91,6 +95,8 @@ class Build(NamedTuple):
     margin_kw: float = 0.0
     """It may stay this far below any command, as many cars do by an amp. That shows no ceiling."""
     is_a_generator: bool = False
+    is_an_engine: bool = False
+    """Its settings say how long it takes to start."""
 
 
 class Start(NamedTuple):
@@ -117,6 +123,11 @@ class Response:
     was_far_off: bool = False
     """Of a generator, when it was last seen with a command that was not just its own reading."""
     start: Start = _PROMPT
+    may_be_slow: bool = True
+    """It is a generator that was at rest and did not trip, and has not had a second try."""
+    pace: float = 1.0
+    """The share of a generator's ramp at which it is bid."""
+    intervals_since_behind: int = _FIRST_WAIT
 
     def reach(self, power_kw: float) -> Reach:
         return self.draws if power_kw > 0 else self.gives
@@ -158,30 +169,52 @@ def judged(response: Response, seen: Seen | None, build: Build) -> Response:
     return (_judged_generator if build.is_a_generator else _judged)(response, seen, build)
 
 
+def tried_again(response: Response) -> Response:
+    """Returns that of a generator that is bid in full once more."""
+    start = Start(_INTERVALS_TO_START, _INTERVALS_TO_START)
+    wait = min(2 * response.wait, _LONGEST_WAIT)
+    return Response(wait=wait, was_far_off=True, start=start, may_be_slow=False)
+
+
 def _judged_generator(response: Response, seen: Seen | None, build: Build) -> Response:
     if response.strays:
         return _rested(response, seen)
-    start = response.start
+    pace, response, start = response.pace, _paced(response, seen), response.start
+    if response.pace < pace:  # so it has shown no ceiling
+        return replace(response, was_far_off=True)
     if seen is not None:
-        is_idle, is_far_off = is_near(seen.did_kw, 0.0), seen.is_far_off and not response.gives.is_retried
+        is_idle = is_near(seen.did_kw, 0.0)
+        is_far_off = (seen.is_far_off or seen.pace is not None) and not response.gives.is_retried
         if is_idle and seen.is_a_miss and start.left:
             return replace(response, was_far_off=True, start=start._replace(left=start.left - 1))
         start = start._replace(left=start.allowed if is_idle and not seen.is_a_miss else 0)
         response = replace(response, was_far_off=is_far_off)
+        is_at_rest = not (seen.is_a_miss or start.allowed or build.is_an_engine)
+        response = replace(response, may_be_slow=is_idle and (response.may_be_slow or is_at_rest))
     after = replace(_judged(response, seen, build), start=start, was_far_off=response.was_far_off)
     if not after.gives.is_proportion and after.gives.share < 1 - USUAL_ERROR:
         return replace(after, gives=after.gives._replace(share=1.0, is_proportion=True))  # a ceiling, so far
-    return replace(after, wait=response.wait) if after.strays else after
+    return replace(after, wait=response.wait, may_be_slow=response.may_be_slow) if after.strays else after
+
+
+def _paced(response: Response, seen: Seen | None) -> Response:
+    """A generator that is far behind at two gates running is bid at the pace that it kept, for an hour."""
+    if seen is None or seen.pace is None:
+        since = response.intervals_since_behind + 1
+        return replace(
+            response, pace=response.pace if since < _FIRST_WAIT else 1.0, intervals_since_behind=since
+        )
+    is_slow = response.intervals_since_behind == 0 and _LEAST_PACE <= seen.pace < 1
+    return replace(response, pace=response.pace * (seen.pace if is_slow else 1.0), intervals_since_behind=0)
 
 
 def _rested(response: Response, seen: Seen | None) -> Response:
-    """A generator that strays is told its own reading. It is retried in time, or once it has started."""
+    """A generator that strays is told its own reading, until it is to be tried again."""
     waited = response.intervals_since_miss + 1
-    has_started = seen and response.miss and is_near(response.miss.did_kw, 0) and not is_near(seen.did_kw, 0)
-    if waited < response.wait / 2 and not has_started:
-        return replace(response, intervals_since_miss=waited)
-    start = Start(_INTERVALS_TO_START, _INTERVALS_TO_START)
-    return Response(wait=min(2 * response.wait, _LONGEST_WAIT), was_far_off=True, start=start)
+    was_idle = response.miss is not None and is_near(response.miss.did_kw, 0.0)
+    has_started = was_idle and seen is not None and not is_near(seen.did_kw, 0.0)
+    is_due = waited >= response.wait / 2 and (response.may_be_slow or not was_idle)
+    return tried_again(response) if has_started or is_due else replace(response, intervals_since_miss=waited)
 
 
 def _judged(response: Response, seen: Seen | None, build: Build) -> Response:

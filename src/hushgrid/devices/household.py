@@ -9,6 +9,7 @@
 - A fresh setpoint turns stale when its period ends. If the next gate has closed on time, it first runs on
   into its grace for a moment, since its successor is probably about to come.
 - While setpoints are only held, the owner's choices count at once, since the market has balanced nothing.
+- Only a record starts or stops an engine, and no bid does: see `generating`.
 - A generator's narrowed limits count once a record shows the same imbalance, even with nothing to hold.
 - A generator that the operator has taken out is commanded zero, whatever its limits and its readings.
   In the ramp before an outage it still takes part, and is bid down to zero.
@@ -30,14 +31,15 @@ from functools import partial
 
 import numpy as np
 
-from hushgrid.devices import engine_states
 from hushgrid.devices.adapters.port import PAUSED_S, DeviceProblem, Port, SetBack, uptime
 from hushgrid.devices.appliance import Appliance
 from hushgrid.devices.bidding import FUSE_SHARE_TO_PLAN_ON, Bidder
 from hushgrid.devices.commanding import GRACE_S, Commander, Lapse, Orders
+from hushgrid.devices.generating import Generators
 from hushgrid.devices.limits import SAME_KW, Room
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.engine import Engine, expected_prices
+from hushgrid.devices.models.generator import Generator
 from hushgrid.devices.models.modal_battery import ModalBattery
 from hushgrid.devices.models.model import Outlook, Segment, fixed, limits_kw, power_at, to_bids
 from hushgrid.devices.models.solar import Solar
@@ -99,6 +101,7 @@ class Household:
         self._bidder = Bidder(ports, period_s, main_fuse_kw, limits, includes, main_fuse)
         self._commander = Commander(self._bidder, period_s)
         self._devices = self._bidder.devices
+        self.generators = Generators(self._devices, period_s, self._bidder.settle_s)
         self._period_s, self._wall = period_s, wall
         self._slept_s = 0.0
         self._now: Callable[[], float] = lambda: now() + self._slept_s
@@ -113,6 +116,7 @@ class Household:
         """For this interval: when each lapses, and every device's part."""
         self._models = self._present_models()
         """Of the latest bid. An owner's choice replaces one."""
+        self._chosen = self._present_choices()
         self._lock = threading.Lock()
         self._bid_at = self._acted_at = self._judged_at = -math.inf
         self._latest: Setpoints | None = None
@@ -130,10 +134,10 @@ class Household:
         self._late_cars = LateCars(self._bidder)
         self._gaps = Gaps(self._devices)
         self._is_released = False
-        self.out_from = math.inf
-        """The interval from which its generators are to ramp down, by the operator's order."""
         self.bid_problem: str | None = None
         """Why the latest bid takes no part."""
+        self.is_bid_fixed = False
+        """A relief has fixed the bid that its setpoints come from, so their price says nothing of them."""
         self.awaits_fresh = False
         """It sat out a record. The host still has older setpoints, but the devices have been let go."""
 
@@ -141,15 +145,6 @@ class Household:
     def has_a_problem(self) -> bool:
         """With any device, at the latest bid."""
         return any(device.problem for device in self._devices)
-
-    @property
-    def has_a_failing_generator(self) -> bool:
-        """At the latest bid, one could not be read, or did not do as it was told."""
-        generators = (device for device in self._devices if device.is_a_generator)
-        return any(
-            each.problem or each.response.strays or each.response.was_far_off or each.has_tripped
-            for each in generators
-        )
 
     def take_outlook(self, outlook: SignedOutlook, terms: HomeTerms) -> None:
         with self._lock:
@@ -199,6 +194,7 @@ class Household:
                 device.held_kw = None if device.is_let_go else given_kw.get(device.bid_label, otherwise_kw)
                 if isinstance(model, Car) and (model.charge_now or _are_fresh(setpoints)):
                     device.port.kept[_HURRIED] = float(model.charge_now)
+            self._commit(setpoints, {it.label: it.held_kw for it in self._devices if it.held_kw is not None})
             if _are_fresh(setpoints) and setpoints.interval == self._interval and self._cuts_a_setpoint():
                 self._go_back_to_their_bid()
             self._command()
@@ -213,6 +209,7 @@ class Household:
             self._resuming_kw = self._to_follow_kw(setpoints)
             for device in self._devices:
                 device.held_kw = None
+            self._commit(setpoints, self._resuming_kw)
             self._take_up(self._resuming_kw)
             self._command()
 
@@ -247,9 +244,10 @@ class Household:
     def net_kw(self) -> float:
         """What the whole house draws now, by the readings that it has."""
         with self._lock:
-            heard = [device for device in self._devices if device.port.latest("power_kw") is not None]
-            meters = self._bidder.meters
-            return sum(meters[each].rest_kw() if each.is_meter else each.port.fixed_kw() for each in heard)
+            meters = {own: it for own, it in self._bidder.meters.items() if _is_heard(own)}
+            included = {device for meter in meters.values() for device in meter.included}
+            others = (each for each in self._bidder.counted if each in included or _is_heard(each))
+            return sum(it.rest_kw() for it in meters.values()) + sum(each.port.fixed_kw() for each in others)
 
     def plans(self) -> tuple[Outlook, dict[str, list[float]]]:
         """The outlook of the latest bid, and each device's power in the hours of its forecast."""
@@ -267,11 +265,13 @@ class Household:
         self._count_sleep(anew=self._hosts_offset_s == math.inf)
         for meter in self._bidder.meters.values():
             meter.watch()
+        if (self._latest or self._bids_made) and self.generators.watch(self._interval):
+            self._command()
         is_held = not self._is_fresh()
         if self._bid_left_s() < -_GATE_OVERDUE_S:
             self._rebid()
             self._command()
-        elif is_held and self._resuming_kw is None and self._models != self._present_models():
+        elif is_held and self._resuming_kw is None and self._chosen != self._present_choices():
             self._make_bids(is_new_interval=False)
             self._command()
         elif is_held and not self._commander.orders.is_stale:
@@ -311,9 +311,16 @@ class Household:
         self._fresh_until = self._now() + left_s + _GATE_JITTER_S if _are_fresh(setpoints) else -math.inf
         self._commander.guard.ease()
 
+    def _commit(self, setpoints: Setpoints, given_kw: Mapping[str, float]) -> None:
+        self.generators.commit(
+            setpoints.interval, given_kw, _are_fresh(setpoints), setpoints.imbalance_kw or 0.0
+        )
+        self.generators.watch(self._interval)
+
     def _take_up(self, resuming_kw: dict[str, float]) -> None:
         """Limits are for the rest of the interval, since some of its energy has been spent."""
         awaited = len(resuming_kw)
+        self.generators.watch(self._interval)
         self._bidder.rooms = self._bidder.present_rooms(self._envelope())
         outlook = self._outlook_over(max(1.0, self._bid_left_s()))._replace(room_kw=0.0)
         for device in self._devices:
@@ -322,6 +329,7 @@ class Household:
             with suppress(DeviceProblem):
                 device.bid = self._bidder.bid_of(device, outlook)
                 device.held_kw, device.problem = resuming_kw.pop(device.label), None
+                self._bidder.cover_its_hold(device, outlook)
                 self._mark_resumed(device)
         if len(resuming_kw) < awaited:
             self._commander.guard.ease()
@@ -333,6 +341,8 @@ class Household:
         device.is_resumed = True
         if device.is_meter:  # a reading is no limit
             device.bid = [fixed(device.held_kw)]
+        elif isinstance(model := device.port.model, Generator) and self._is_fresh():  # it keeps its own ramp
+            device.bid = _covering(device.bid, max(device.held_kw, -float(model.max_kw)))
         elif isinstance(device.port.model, Car | Solar) and self._is_fresh():
             device.bid = _reaching(device.bid, device.held_kw)
 
@@ -354,6 +364,11 @@ class Household:
     def _present_models(self) -> list[object]:
         return [device.port.model for device in self._devices]
 
+    def _present_choices(self) -> list[object]:
+        """Returns all that its owner can choose, of each device."""
+        ports = (device.port for device in self._devices)
+        return [(port.model, port.paused, port.counts_down_to) for port in ports]
+
     def _put_back(self, bids: list[list[Segment]]) -> None:
         for device, bid in zip(self._devices, bids, strict=True):
             if not device.is_unsteered:
@@ -370,8 +385,18 @@ class Household:
         return {device: power_kw for device, power_kw in pairs if device.held_kw is not None}
 
     def _aim_kw(self, device: Appliance) -> float:
-        """A car stops holding what it took for "charge now", once that is turned off."""
+        """A car stops holding what it took for "charge now", once that is turned off.
+
+        An engine holds nothing below its least output, but goes on the way that it was going.
+        """
         model, held_kw = device.port.model, device.held_kw or 0.0
+        if (
+            isinstance(model, Engine)
+            and 0 < -held_kw < model.min_kw
+            and device.own_bid
+            and not self._is_fresh()
+        ):
+            return float(np.clip(held_kw, *limits_kw(device.own_bid)))
         was_hurried = isinstance(model, Car) and not model.charge_now and device.port.kept.get(_HURRIED)
         return (
             min(held_kw, self._at_the_price_kw(device)) if was_hurried and not self._is_fresh() else held_kw
@@ -389,28 +414,13 @@ class Household:
         if is_new_interval := self._bid_at > self._judged_at + self._period_s / 2:
             self._judged_at = self._bid_at
             self._gaps.count(self._now())
-        self._start_and_stop(is_new_interval)
+        self.generators.watch(self._interval, is_a_gate=is_new_interval)
+        if is_new_interval:
+            price, outlook = self._last_price(), self._outlook_over(self._period_s)
+            self.generators.intend(self._interval, None if price is None else expected_prices(outlook, price))
         self._make_bids(is_new_interval)
-
-    def _start_and_stop(self, is_new_interval: bool) -> None:
-        out_in = 0 if self._is_switched_off() else self.out_from - self._interval
-        for device in (each for each in self._devices if each.is_a_generator):
-            device.is_ramping_out = self._interval >= self.out_from
-            engine, power_kw = device.port.model, device.port.latest("power_kw")
-            if not (is_new_interval and isinstance(engine, Engine)) or power_kw is None:
-                continue
-            price = self._last_price()
-            gate = engine_states.Gate(
-                self._interval,
-                self._period_s,
-                power_kw,
-                was_loaded=(device.held_kw or 0.0) < 0,
-                is_steered=not (device.is_unsteered or device.port.paused),
-                prices=None if price is None else expected_prices(self._outlook_over(self._period_s), price),
-                out_in=out_in,
-            )
-            device.state = engine_states.at_a_gate(engine, device.state, gate)
-            engine_states.keep(device.port, device.state)
+        if is_new_interval:
+            self.generators.note_bids()
 
     def _last_price(self) -> float | None:
         """Returns that of the last interval, if it took part. A shortage has the cap, a surplus the floor."""
@@ -421,7 +431,7 @@ class Household:
         return latest.price if _are_fresh(latest) else None
 
     def _make_bids(self, is_new_interval: bool) -> None:
-        self._models = self._present_models()
+        self._models, self._chosen = self._present_models(), self._present_choices()
         self._commander.guard.ease()
         outlook = self._outlook_over(self._period_s)
         self._bidder.rebid(outlook, self._envelope(), self._lasting_imbalance_kw(), is_new_interval)
@@ -467,13 +477,16 @@ class Household:
 
     def _command(self) -> None:
         """Works out what each device should do, and gives it that anew."""
-        price, is_stale = self._latest.price if self._latest else None, not self._is_fresh()
+        price = self._latest.price if self._latest and not self.is_bid_fixed else None
+        is_stale = not self._is_fresh()
         if self._is_released or self._now() - self._acted_at > 2 * self._period_s + GRACE_S:
             orders = Orders(is_stale=is_stale, is_exact=self._is_released)
         elif self._is_switched_off():
             orders = Orders(dict.fromkeys(self._devices, 0.0), is_stale, is_exact=True)
         else:
             held_kw = self._held_kw()
+            is_short = bool(self._latest and (self._latest.imbalance_kw or 0.0) > 0)
+            held_kw |= self.generators.without_load_kw(held_kw, is_short)
             cut = [
                 each for each, power_kw in held_kw.items() if not each.is_meter and _is_cut(each, power_kw)
             ]
@@ -516,6 +529,15 @@ def _reaching(bid: list[Segment], setpoint_kw: float) -> list[Segment]:
     least_kw, most_kw = map(float, limits_kw(bid))
     more_kw, less_kw = max(0.0, setpoint_kw - max(most_kw, 0.0)), min(0.0, setpoint_kw - min(least_kw, 0.0))
     return [*bid, Segment(more_kw, less_kw, *bid[-1][2:])] if more_kw or less_kw else bid
+
+
+def _covering(bid: list[Segment], setpoint_kw: float) -> list[Segment]:
+    least_kw, most_kw = map(float, limits_kw(bid))
+    return [*bid, Segment(max(0.0, setpoint_kw - most_kw), min(0.0, setpoint_kw - least_kw), *bid[-1][2:])]
+
+
+def _is_heard(device: Appliance) -> bool:
+    return device.port.knows_power and not device.port.silence
 
 
 def _is_cut(device: Appliance, power_kw: float) -> bool:

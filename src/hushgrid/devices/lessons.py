@@ -21,7 +21,7 @@ def keep(port: Port, response: Response, peak_kw: float) -> None:
         if reach.most_kw < math.inf:
             notes |= {f"{way} most": reach.most_kw, f"{way} lifted": reach.is_lifted}
     if response.strays and response.miss:
-        notes |= {"told": response.miss.told_kw, "did": response.miss.did_kw}
+        notes |= {"told": response.miss.told_kw, "did": response.miss.did_kw, "slow": response.may_be_slow}
     if notes:
         notes |= {"rating": port.rated_kw, "wait": response.wait}
     port.kept.update({_PREFIX + name: float(value) for name, value in notes.items()})
@@ -35,7 +35,8 @@ def recalled(port: Port) -> Response:
         return Response()
     draws, gives = (_reach(notes, way) for way in _WAYS)
     miss = Seen(notes["told"], notes["told"], notes["told"], notes["did"]) if "told" in notes else None
-    return Response(draws, gives, strays=miss is not None, miss=miss, wait=round(notes["wait"]))
+    wait, may_be_slow = round(notes["wait"]), bool(notes.get("slow", True))
+    return Response(draws, gives, strays=miss is not None, miss=miss, wait=wait, may_be_slow=may_be_slow)
 
 
 def recalled_peak_kw(port: Port) -> float:

@@ -7,8 +7,10 @@ power that it would carry on one phase, at the fuse's voltage.
 - What a device gives makes room for the others only if it is on every phase.
 - The rest of the house is what a meter's phases show, less the devices that it includes. That is a span,
   since their phases are unknown, and they may have just moved. The rest stays as it was while that fits.
+- While the phases are late to show a step of the meter's power, that step counts as on the fullest.
 - Phases that are read as powers show no voltage, so the fuse carries only what it would at the lowest.
-- Without readings by the phase, a meter counts as any other device does.
+- Without readings by the phase, a meter counts as any other device does. Imports then keep the same margin,
+  except that a car may have its least current if that fits at the fuse's own voltage.
 """
 
 import math
@@ -20,10 +22,10 @@ import msgspec
 
 from hushgrid.devices.adapters.port import PHASE_AMPS, PHASE_KW
 from hushgrid.devices.appliance import Appliance
-from hushgrid.devices.limits import SIGNS, Room, Share
+from hushgrid.devices.limits import SAME_KW, SIGNS, Room, Share
 from hushgrid.devices.metering import Meter
 from hushgrid.devices.models.car import Car
-from hushgrid.devices.models.model import METER_SLACK
+from hushgrid.devices.phase_readings import NOISE_KW, PhaseReadings
 from hushgrid.devices.rooms import Limit
 from hushgrid.devices.trace import Sample
 
@@ -31,7 +33,6 @@ _MOST_ON_ONE_PHASE_KW = 7.4
 """A device that is rated for more, which is 32 A, is taken to be on every phase unless its file says."""
 _LOWEST_VOLTAGE = 0.9
 """The mains may be this share of their nominal voltage."""
-_NOISE_KW = 0.5
 _NOISE_PHASES = 0.2
 
 
@@ -62,12 +63,26 @@ class Phases:
         self.fuse, self._devices, self._meters = fuse, devices, meters
         self._rests_kw: dict[tuple[Appliance, int], float] = {}
         """The latest that was worked out from readings by the phase, by meter and direction."""
+        self._readings = {own: PhaseReadings(own.port) for own in meters}
+        self._whole_rests_kw: dict[Appliance, float] = {}
+        """By meter, the rest of the house on all phases, when those last were up to date."""
 
     def limit(self) -> Limit:
         is_by_powers = any(self._phases_kw(own) and not self._currents_kw(own) for own in self._meters)
         most_kw = self.fuse.phase_kw * (_LOWEST_VOLTAGE if is_by_powers else 1.0)
-        rooms_kw = (most_kw - sum(self._rest_kw(own, sign) for own in self._meters) for sign in SIGNS)
-        return Limit(Room(*rooms_kw), {device: self.share(device) for device in self._devices})
+        room = Room(*(most_kw - sum(self._rest_kw(own, sign) for own in self._meters) for sign in SIGNS))
+        if not is_by_powers and not all(map(self._phases_kw, self._meters)):
+            sure_kw = room.import_kw - (1 - _LOWEST_VOLTAGE) * most_kw
+            room = room._replace(import_kw=max([sure_kw, *self._least_currents_kw(room.import_kw)]))
+        return Limit(room, {device: self.share(device) for device in self._devices})
+
+    def _least_currents_kw(self, room_kw: float) -> list[float]:
+        """Returns that of each car that needs charge, if it fits that room."""
+        cars = (
+            each for each in self._devices if isinstance(each.port.model, Car) and not each.is_an_idle_car
+        )
+        leasts_kw = (self.share(car).of(car.least_on_kw) for car in cars)
+        return [min(kw + SAME_KW, room_kw) for kw in leasts_kw if kw <= room_kw + SAME_KW]
 
     def metered_limit(self) -> Limit:
         """Returns the room that the meters' own phases leave, if each device is at its last reading."""
@@ -109,7 +124,12 @@ class Phases:
         ]
         rest_kw = min(max(self._rests_kw.get((own, sign), math.inf), min(fullest_kw)), max(fullest_kw))
         self._rests_kw[own, sign] = rest_kw
-        return rest_kw
+        if not self._readings[own].awaits_the_rest:
+            self._whole_rests_kw[own] = meter.rest_kw()
+        if not self._readings[own].is_behind:
+            return rest_kw
+        risen_kw = sign * (meter.rest_kw() - self._whole_rests_kw.get(own, 0.0))
+        return rest_kw + self.share(own).part * max(0.0, risen_kw)
 
     def _metered_rest_kw(self, own: Appliance, sign: int) -> float:
         """Without readings by the phase, only the load that is surely no device's counts as on one phase."""
@@ -140,18 +160,10 @@ class Phases:
         return own.port.phases_kw(PHASE_AMPS[: self.fuse.phases], self.fuse.volts / 1000)
 
     def _phases_kw(self, own: Appliance) -> list[Sample] | None:
-        """None if the meter does not give them, or if they are too small to make up its total.
-
-        Most meters give a current no sign. So the signs are those with which they come nearest to the total.
-        """
+        """None if the meter does not give them, or if they can't be right."""
         phases = self._currents_kw(own) or own.port.phases_kw(PHASE_KW[: self.fuse.phases], 1.0)
-        total_kw = own.port.latest("power_kw")
-        if phases is None or total_kw is None:
-            return None
-        if METER_SLACK * sum(abs(phase.value) for phase in phases) + _NOISE_KW < abs(total_kw):
-            return None
-        choices = product(*((phase, phase._replace(value=-phase.value)) for phase in phases))
-        return list(min(choices, key=lambda choice: abs(sum(phase.value for phase in choice) - total_kw)))
+        whole = self._readings[own].whole(phases)
+        return whole.signed if whole else None
 
 
 def _less(phases: Sequence[Sample], loads: Sequence[_Load], evenly: bool) -> list[float]:
@@ -163,9 +175,9 @@ def _less(phases: Sequence[Sample], loads: Sequence[_Load], evenly: bool) -> lis
     for load in sorted(loads, key=lambda load: (load.kw > 0, -load.phases, -abs(load.kw))):
         rests_kw.sort(reverse=load.kw > 0)
         if not evenly and load.kw > 0:
-            able = sum(kw > load.kw - _NOISE_KW for kw in rests_kw)
+            able = sum(kw > load.kw - NOISE_KW for kw in rests_kw)
             first = max(0, able - load.phases)
-        elif not evenly and rests_kw[0] > -_NOISE_KW:
+        elif not evenly and rests_kw[0] > -NOISE_KW:
             first = len(rests_kw) - load.phases
         else:
             first = 0

@@ -83,9 +83,9 @@ def status_of(device: Appliance, period_s: float, *notes: str | None) -> DeviceS
 def _generator_status(device: Appliance, period_s: float) -> GeneratorStatus | None:
     if not isinstance(model := device.port.model, Generator):
         return None
-    if device.is_unsteered and not device.has_tripped:
+    if (device.is_unsteered or device.port.cut_off) and not device.has_tripped:
         return GeneratorStatus("paused" if device.paused else "failing", 0.0, None)
-    is_on = device.is_on and not device.is_switched_off
+    is_on = (device.state.is_on if device.state else device.is_on) and not device.is_switched_off
     most_kw = min(float(model.max_kw), device.response.gives.cap_kw) * is_on
     if isinstance(model, Engine) and (state := device.state):
         return GeneratorStatus(state.phase, most_kw, engine_states.free_from(model, state, period_s))

@@ -19,6 +19,7 @@ from hushgrid.services.coordinator import coordinator
 from hushgrid.services.host.bidding import Bidding
 from hushgrid_testbed.scenario.grid import Grid
 from hushgrid_testbed.scenario.markets import Market
+from hushgrid_testbed.scenario.recipe import PRICE_CAP, PRICE_FLOOR
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.protocol.simulated.grid import order
 from tests.protocol.simulated.support import cluster_for, leader_of, publishing
@@ -74,7 +75,8 @@ def bids_of(cluster, home: int, interval: int) -> Bids:
 
 
 def responds(bids: Bids) -> bool:
-    return bool((bids.p_max_kw > bids.p_min_kw).any())
+    limits = PRICE_FLOOR, PRICE_CAP
+    return bool((bids.power_kw(-np.inf, limits) > bids.power_kw(np.inf, limits)).any())
 
 
 def test_the_substation_meets_its_limit_through_a_change_of_leader_and_no_other_home_moves(cluster):

@@ -1,5 +1,6 @@
 """The one Modbus TCP connection to an address, which all its units share. Every call waits."""
 
+import math
 import random
 import re
 import socket
@@ -13,6 +14,9 @@ from sunspec2.modbus.modbus import FUNC_READ_HOLDING, FUNC_READ_INPUT, ModbusCli
 
 _TIMEOUT_S = 10.0
 _BRIEF_TIMEOUT_S = 1.0
+_BESIDE_A_HEARTBEAT_S = 3.0
+"""The whole time, where another unit's heartbeat waits for the connection."""
+_SILENT_TURN_EVERY_S = 2.0
 _FULL_TRY_EVERY = 20
 """A silent unit gets its whole time once in so many tries, in case it has only become slow."""
 _WAKING_S = 1.5
@@ -21,6 +25,7 @@ _BUSY = re.compile(r"Modbus exception:? (5|6)\b")
 """The exceptions by which a device says that it may answer later."""
 _UNREACHED = re.compile(r"Modbus exception:? (10|11)\b")
 """Those by which a gateway says that the unit behind it is silent."""
+_BAD_VALUE = re.compile(r"Modbus exception:? 3\b")
 _NUMBERS_KEPT = 16
 
 
@@ -80,6 +85,9 @@ class Modbus:
         self._unanswered: dict[int, int] = {}
         """By unit, the requests in a row that it has not answered."""
         self._slowest_s: dict[int, float] = {}
+        self._silent_turn_at = -math.inf
+        self.beating: set[int] = set()
+        """The units that must be written to each second."""
         self.dead_ends: set[tuple[int, int]] = set()
         """Each unit and address at which a scan has failed twice, so that the next need wait only once."""
 
@@ -89,10 +97,15 @@ class Modbus:
         return data
 
     def write(self, unit: int, address: int, data: bytes) -> None:
-        """The library writes a lone register by function 6, which some devices ignore. So 16 comes first."""
+        """The library writes a lone register by function 6, which some devices ignore. So 16 comes first.
+
+        A value that is refused is not tried again word by word, since a part of it might be taken.
+        """
         try:
             self._request(unit, self._client._write, address, data)
-        except Refused:
+        except Refused as refusal:
+            if len(data) > 2 and _BAD_VALUE.match(str(refusal)):
+                raise
             for offset in range(len(data) // 2):
                 self._request(unit, self._client.write, address + offset, data[2 * offset : 2 * offset + 2])
 
@@ -100,6 +113,15 @@ class Modbus:
         """Says whether that unit is silent, while another at this address is not."""
         unanswered = self._unanswered.copy()
         return bool(unanswered.get(unit)) and not all(unanswered.values())
+
+    def takes_its_turn(self, unit: int) -> bool:
+        """Says whether to ask that unit now. Those that hold up others share one turn every few seconds."""
+        if not self.holds_up_others(unit):
+            return True
+        if time.monotonic() < self._silent_turn_at:
+            return False
+        self._silent_turn_at = time.monotonic() + _BESIDE_A_HEARTBEAT_S + _SILENT_TURN_EVERY_S
+        return True
 
     def close(self) -> None:
         with self._lock:
@@ -134,9 +156,12 @@ class Modbus:
     def _ask(self, unit: int, send: Callable[..., Any], *arguments: object) -> Any:
         """Makes one request, and keeps account of how that unit answers."""
         unanswered, slowest_s = self._unanswered.get(unit, 0), self._slowest_s.get(unit, 0.0)
-        is_brief = self.holds_up_others(unit) and unanswered % _FULL_TRY_EVERY != 0
-        brief_s = min(max(_BRIEF_TIMEOUT_S, 2 * slowest_s), _TIMEOUT_S)
-        self._client.socket.settimeout(brief_s if is_brief else _TIMEOUT_S)
+        is_beside_a_heartbeat = bool(self.beating - {unit})
+        is_doubted = self.holds_up_others(unit) or (is_beside_a_heartbeat and slowest_s > 0)
+        is_brief = is_doubted and (unanswered + 1) % _FULL_TRY_EVERY != 0
+        whole_s = _BESIDE_A_HEARTBEAT_S if is_beside_a_heartbeat else _TIMEOUT_S
+        brief_s = min(max(_BRIEF_TIMEOUT_S, 2 * slowest_s), whole_s)
+        self._client.socket.settimeout(brief_s if is_brief else whole_s)
         self._client.slave_id = unit
         asked_at = time.monotonic()
         try:

@@ -8,7 +8,7 @@ Rules:
   So is an empty message, which is how a retained one is cleared.
 - Every setpoint says when it lapses, and our last will marks us offline.
 - A subscription that the broker refuses is reported, and asked for again until it is granted.
-- Without the broker we keep dialling, and its devices simply fall silent.
+- Without the broker we keep dialling, and its devices count as cut off.
 """
 
 import asyncio
@@ -164,6 +164,8 @@ class Bridge:
             except* aiomqtt.MqttError as errors:
                 problem = f"no MQTT broker: {self._config.host}:{self._config.port}: {errors.exceptions[0]}"
                 self._complain(problem)
+                for port in self._ports.values():
+                    port.lose_broker(f"silent: {problem}")
             finally:
                 client.hang_up()
             with suppress(TimeoutError):
@@ -196,6 +198,8 @@ class Bridge:
         refused = await subscribe(client, (*self._listeners, *self._controls, *self._switch_states))
         for topic, announcement in self._announcements.items():
             await client.publish(topic, msgspec.json.encode(announcement), qos=1, retain=True)
+        for port in self._ports.values():
+            port.regain_broker()
         sent: dict[str, Command | None] = {}
         await self._send_news(client, sent)  # or an earlier life's setpoints would count again
         await client.publish(availability, "online", qos=1, retain=True)

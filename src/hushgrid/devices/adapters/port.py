@@ -13,6 +13,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from hushgrid.devices.adapters.sunlight import Sunlight
+from hushgrid.devices.models.engine import Engine
 from hushgrid.devices.models.modal_battery import Mode
 from hushgrid.devices.models.model import METER_SLACK, Model
 from hushgrid.devices.models.solar import Solar
@@ -33,6 +34,8 @@ _OVERDUE_AFTER_GAPS = 2.5
 """So one reading may be lost."""
 _NEWER_BY_S = 1.9
 """Readings that are closer count as one towards a device's pace, so that a trace holds an hour of them."""
+_BRIEF_LOSS_S = 10.0
+"""An engine is taken to run on through a loss of its broker that is no longer."""
 _CLOCK_NOISE_S = 0.1
 _AT_REST_KW = 0.05
 """The meter of a device that only draws may show this much below zero."""
@@ -87,6 +90,8 @@ class Command(NamedTuple):
     """For a battery that has only modes: the one that it is to be in now."""
     run: bool | None = None
     """For an engine: whether it is to be turning, which it must be before it can give power."""
+    only_goes_on: bool = False
+    """For an engine that has been giving power: this must not start it again, should it have stopped."""
 
 
 class _Given(NamedTuple):
@@ -113,6 +118,11 @@ class Port:
         self.fault: str | None = None
         """Set by an adapter while the device won't do as it is told."""
         self._link_problem: str | None = None
+        self._broker_problem: str | None = None
+        self._cut_off_at = -math.inf
+        """When its link or its broker was last lost."""
+        self._broker_back_at = -math.inf
+        """After a loss that was not brief."""
         self._paused = False
         self.sits_out = False
         """Its owner had opted out of the peak event that was running at the latest gate."""
@@ -130,6 +140,8 @@ class Port:
         """Readings that its owner's choices stand in for."""
         self.departure: datetime.time | None = None
         """When its owner has chosen that a car leaves."""
+        self.counts_down_to: datetime.time | None = None
+        """The same, once `given` goes by it."""
         self.stays_ended = 0
         """How often a car has come to need nothing. That may be too brief for anyone to see."""
         self.kept: dict[str, float] = {}
@@ -178,13 +190,28 @@ class Port:
     def ceiling_and_left_s(self) -> tuple[Command | None, float]:
         """Returns the same for a device that is told only one power, and goes no further than that.
 
-        The setpoint of panels then rises with their sun, as far as they may pass it.
+        The setpoint of panels then rises with their sun, as far as they may pass it. An engine is told to go
+        on only while its readings show that it has not stopped.
         """
         command, left_s = self.command_and_left_s()
         if command and isinstance(self.model, Solar):
             given_kw = min(self.latest("available_kw") or 0.0, self.spare_kw - command.setpoint_kw)
             command = command._replace(setpoint_kw=min(command.setpoint_kw, -given_kw))
+        if command and command.only_goes_on:
+            last = self.powers.last
+            if self.has_stopped:
+                command = command._replace(setpoint_kw=0.0, stale=True, run=False)
+            elif last is None or last.at < self._broker_back_at or self.is_overdue(2 * _REPORTS_WITHIN_S):
+                return None, math.inf
         return command, left_s
+
+    @property
+    def has_stopped(self) -> bool:
+        """Says whether it is an engine that reads at rest. One such reading amid others may be a glitch."""
+        if not isinstance(engine := self.model, Engine) or (last := self.powers.last) is None:
+            return False
+        lately = self.powers.after(last.at - _NEWER_BY_S)
+        return not any(engine.is_giving(sample.value) for sample in lately)
 
     @property
     def has_reported_power(self) -> bool:
@@ -201,6 +228,15 @@ class Port:
         """Its fault, if all that is wrong is that it can't be reached."""
         fault = self.fault
         return fault if fault == self._link_problem else None
+
+    @property
+    def cut_off(self) -> str | None:
+        """Says why no command can reach it now, if that is known."""
+        return self.lost_link or self._broker_problem
+
+    @property
+    def cut_off_s(self) -> float:
+        return self._now() - self._cut_off_at if self.cut_off else 0.0
 
     @property
     def silence(self) -> str | None:
@@ -228,7 +264,17 @@ class Port:
         is_silent = self._now() - sample.at > self._silent_after_s
         return f"silent: no {name} reading for over {self._silent_after_s:g} s" if is_silent else None
 
+    def lose_broker(self, problem: str) -> None:
+        self._cut_off_at = self._now() - self.cut_off_s
+        self._broker_problem = problem
+
+    def regain_broker(self) -> None:
+        if self.cut_off_s > _BRIEF_LOSS_S:
+            self._broker_back_at = self._now()
+        self._broker_problem = None
+
     def lose_link(self, problem: str) -> None:
+        self._cut_off_at = self._now() - self.cut_off_s
         if self.fault is None or self.lost_link:
             self._link_problem = problem
         elif self.fault != problem:
@@ -300,7 +346,7 @@ class Port:
         return self._believed()
 
     def last_reading(self) -> dict[str, float]:
-        """The same, but a lost link counts only once the readings are old, since most are soon back."""
+        """The same, but with no regard to a lost link. Its caller says how long one may last."""
         if self.lost_link:
             with suppress(DeviceProblem):
                 return self._believed()
@@ -335,8 +381,11 @@ class Port:
         """When each reading was taken. Ask before `reading`, so that none passes for newer than it is."""
         return {name: sample.at for name, sample in self._samples.copy().items() if name not in self.given}
 
+    def age_s(self, at: float) -> float:
+        return self._now() - at
+
     def ages_s(self) -> dict[str, float]:
-        return {name: self._now() - at for name, at in self.read_at().items()}
+        return {name: self.age_s(at) for name, at in self.read_at().items()}
 
     def latest(self, name: str) -> float | None:
         """None if it is missing, old or nonsense. Its owner's choice stands in for it, as in `reading`."""

@@ -1,8 +1,8 @@
 """A generator, offering only what it can ramp to within the interval.
 
 Settings give output as a positive number, as a data sheet does. Its reading and its setpoint are negative,
-like all generation. A unit that is outside its range is bid straight back towards it. It may have
-ramped either way since it was read, so the age of its reading comes off the time that it has to ramp.
+like all generation. A unit that is outside its range is bid straight back towards it. Since it was
+read it may have ramped towards whatever it was told, so that much comes off its reach the other way.
 
 In a shortage every device holds, so a unit that could hold anywhere in its reach would never get any further.
 Given `shortage_at`, it answers with only the top of its reach, and what it holds is cut upward to that. The
@@ -70,14 +70,22 @@ class Generator(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def down_kw_per_min(self) -> Numbers:
         return self.ramp_kw_per_min if self.ramp_down_kw_per_min is None else self.ramp_down_kw_per_min
 
+    @property
+    def dearest_price(self) -> float:
+        """Returns the price from which it gives all that it can."""
+        return float(self._offer(self.min_kw, self.max_kw)[-1].price_hi)
+
     def readings(self) -> Ranges:
         return {"power_kw": (-METER_SLACK * self.max_kw, 0.1 * self.max_kw)}
 
     def bid(self, reading: Reading, outlook: Outlook) -> list[Segment]:
         output_kw = np.maximum(-reading["power_kw"], 0.0)
         minutes, age_min = 60 * outlook.interval_h, 60 * outlook.age_h("power_kw")
-        up_kw = np.maximum(0.0, self.ramp_kw_per_min * minutes - self.down_kw_per_min * age_min)
-        down_kw = np.maximum(0.0, self.down_kw_per_min * minutes - self.ramp_kw_per_min * age_min)
+        most_told_kw, least_told_kw = (-kw for kw in outlook.told_kw)
+        risen_kw = np.clip(most_told_kw - output_kw, 0.0, self.ramp_kw_per_min * age_min)
+        fallen_kw = np.clip(output_kw - least_told_kw, 0.0, self.down_kw_per_min * age_min)
+        up_kw = np.maximum(0.0, self.ramp_kw_per_min * minutes - fallen_kw)
+        down_kw = np.maximum(0.0, self.down_kw_per_min * minutes - risen_kw)
         low_kw = np.clip(self.min_kw * outlook.is_on, output_kw - down_kw, output_kw + up_kw)
         high_kw = np.clip(self.max_kw * outlook.is_on, output_kw - down_kw, output_kw + up_kw)
         if not outlook.is_on:

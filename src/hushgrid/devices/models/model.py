@@ -85,6 +85,8 @@ class Outlook(NamedTuple):
     starts_at: float = 0.0
     read_at: Mapping[str, float] = {}
     """When each reading was taken, in seconds on the same clock as `starts_at`."""
+    told_kw: tuple[float, float] = (-math.inf, math.inf)
+    """For a generator: the lowest and the highest setpoint that it has had since it was read."""
 
     @classmethod
     def of(cls, signed: SignedOutlook, interval: int, interval_h: float) -> "Outlook":

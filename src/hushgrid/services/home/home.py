@@ -20,6 +20,7 @@ from hushgrid.fleet.identity import date_problem
 from hushgrid.market.bids import Bids, Row
 from hushgrid.market.device_names import OPTED_OUT
 from hushgrid.market.outlook import FIRST_OUTLOOK, HOUR, forecast_from
+from hushgrid.market.reliefs import fixing
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index
 from hushgrid.protocol.device.frozen import Frozen
@@ -205,7 +206,7 @@ class _Home:
         self._has_bid = True
         marks = [Row(agent, OPTED_OUT, 0.0, 0.0, 0.0, 0.0) for agent in agents.tolist()]
         # With that mark a generator confirms no record, and the console raises an alarm.
-        has_failed = self._household.has_a_failing_generator and self._is_public(agents)
+        has_failed = self._household.generators.are_failing and self._is_public(agents)
         return bids.joined(Bids.from_rows(marks)) if opts_out or has_failed else bids
 
     def act(self, setpoints: Setpoints) -> None:
@@ -213,6 +214,7 @@ class _Home:
         self._note(setpoints)
         self.adapters.catch_up()
         left_s = self._left_s(setpoints.interval)
+        self._mind_an_outage(self.host.device.agents)
         if not self._has_bid:
             self._recall_gate(setpoints.interval)
         lasts_s = left_s
@@ -275,6 +277,7 @@ class _Home:
     def _note(self, setpoints: Setpoints) -> None:
         """Call before the household gets them. An opt-out lets the devices go, even if no record comes."""
         self._household.awaits_fresh |= self._events.sits_out(setpoints.interval)
+        self._household.is_bid_fixed = self._is_bid_fixed(setpoints.interval)
         if setpoints.has_fresh_rows:
             self._followed_choices = self._choices_at_gate
         last_fresh = setpoints.interval - int(setpoints.stale_for.max(initial=0))
@@ -300,10 +303,11 @@ class _Home:
         record = self.host.newest_record[0]
         if not (record and record.controls and self._is_public(agents)):
             return
-        agent = int(agents[0])
-        if agent not in record.controls.generators_out or agent not in record.generators:
+        agent, generators = int(agents[0]), self._household.generators
+        generators.are_out = agent in record.controls.generators_out
+        if not generators.are_out or agent not in record.generators:
             firsts = (outage.first for outage in record.controls.outages if outage.agent == agent)
-            self._household.out_from = min(firsts, default=math.inf)
+            generators.out_from = min(firsts, default=math.inf)
 
     def _left_s(self, interval: int) -> float | None:
         """None unless our clock, which may be wrong, says that this interval is under way."""
@@ -377,6 +381,13 @@ class _Home:
         running = (each for each in record.reliefs if record.interval in each.intervals)
         fleet, agents = self._membership.fleet, self.host.device.agents
         return any(fleet.are_behind(each.substation, agents).any() for each in running)
+
+    def _is_bid_fixed(self, interval: int) -> bool:
+        record = self.host.newest_record[0]
+        relief = fixing(record.reliefs, interval) if record else None
+        return bool(
+            relief and self._membership.fleet.are_behind(relief.substation, self.host.device.agents).any()
+        )
 
     def _is_live(self, record: Record) -> bool:
         return freshness.is_live(record, self._timetable, self.world.wall())

@@ -30,7 +30,7 @@ class UnitReports:
 
 
 def _unit(name: str, status: GeneratorStatus, port: Port) -> Unit:
-    model, power_kw = port.model, None if port.lost_link else port.latest("power_kw")
+    model, power_kw = port.model, None if port.cut_off else port.latest("power_kw")
     assert isinstance(model, Generator)
     output_kw = None if power_kw is None else max(0.0, -power_kw)
     headroom_kw = 0.0 if output_kw is None else max(0.0, status.most_kw - output_kw)

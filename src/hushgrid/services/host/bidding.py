@@ -29,7 +29,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bids import Bids
 from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.reliefs import Relief, fixing
-from hushgrid.market.relieving import relieved
+from hushgrid.market.relieving import GIVES_WAY_FOR, relieved
 from hushgrid.market.rewriting import under_terms, within_ratings
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index, among
@@ -104,6 +104,8 @@ class Bidding:
         self._joined: dict[int, list[NotedPass]] = {}
         """By recent interval that this life has noted: all its passes, of which the disk may lack some."""
         self._past_envelopes: set[int] = set()
+        self._imbalances_kw: dict[int, float] = {}
+        """By interval, of the recent records that it had at a gate while a relief fixed its bids."""
         self._shown: _Shown | None = None
         """What the newest bids that it has frozen were told of a relief."""
 
@@ -284,6 +286,9 @@ class Bidding:
             self._membership.fleet,
             self._entries.load("setpoints", head.interval, Setpoints.from_bytes),
         )
+        known_kw = {**self._imbalances_kw, head.interval: head.imbalance_kw or 0.0}
+        self._imbalances_kw = {at: kw for at, kw in known_kw.items() if 0 < interval - at <= GIVES_WAY_FOR}
+        imbalances_kw = [kw for _, kw in sorted(self._imbalances_kw.items())]
         return lambda bids: relieved(
             bids,
             fleet.are_behind(relief.substation, bids.agent),
@@ -291,6 +296,7 @@ class Bidding:
             head.price or 0.0,
             last,
             fleet.limits,
+            imbalances_kw,
         )
 
     def _read(

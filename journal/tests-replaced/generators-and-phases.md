@@ -1,0 +1,15 @@
+# Tests changed with the fixes to generators, reliefs and phases
+
+| old test | promise | guarded now by |
+|---|---|---|
+| `test_one_that_is_mended_comes_back[by itself]` | A mended unit comes back | Its cases by hand and by the operator. Coming back by a timed retry was KN23 itself |
+| `test_one_that_stays_down_stays_reported_through_its_retries_and_a_restart` | A dead unit stays reported | `..._and_is_never_counted_again_even_after_a_restart`, which runs longer and demands no retry in place of one |
+| `test_since_an_old_reading_it_may_have_ramped_either_way` | An old reading narrows the offer | The first case of `..._towards_whatever_it_was_told`, with the same numbers |
+| `test_no_price_breaks_a_least_time_or_a_ramp` | Least times and ramps | Itself, with 200 draws for 150. A stop is now called off at a high price, so 150 gave exactly the 10 stops that it must exceed |
+| `test_an_engine.py` compared the whole of `devices.json` across a restart | The state outlasts a restart | It compares the state, since the file now also says when the engine was last seen. A restart long enough to hide a rest begins the least run anew |
+| `fixed_kw` in `test_reliefs.py`, and `responds` in the simulated `test_relief.py`, demanded rows with equal ends | A relieved bid answers no price | It compares each device's power at the floor and the cap. Equal ends were CN1. `benchmarks/chosen_home/relief.py` likewise |
+| Four tests in `test_phases.py` expected the whole 25 A with a meter of totals | The car gets what its phase has left | The same, less the margin of 2.5 A. None may pass the fuse, as before |
+| Two tests of a second load in `test_measured_limits.py` | A second load is seen | The same, with that load larger by the margin, so that the fuse is still passed |
+| `test_a_cut_is_not_scaled_up_for_a_car_with_a_ceiling` looked at the last second | The car is not stopped | It looks at the mean of four minutes. Just under its least current, a car rests for the interval's last seconds |
+
+`Plant` in `tests/devices/engines.py` now gives `dispatch` the shortage, as a host does.
