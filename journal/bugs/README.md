@@ -671,6 +671,10 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [KN62](KN62-generators-crowd-out-cover.md) | a small fleet with many generators was stale when one home was down | fixed |
 | [KN71](KN71-a-missed-subscription.md) | NATS could miss a subscription that was made as a message crossed the route | fixed |
 | [KN75](KN75-a-dead-generator-pins-the-lead.md) | while a generator was down, a leader that was cut off from a few homes kept the lead | fixed |
+| [TC1](TC1-a-slow-auditor-backdates-posts.md) | while the auditor's clock was slow, posts changed gates that had closed | fixed |
+| [TC2](TC2-an-acknowledgement-outlives-its-alarm.md) | an acknowledgement silenced later returns of its alarm | fixed |
+| [TC3](TC3-a-slow-clock-drops-the-meter.md) | a coordinator's slow clock dropped every dated reading from MQTT | fixed |
+| [TD1](TD1-a-paused-home-is-paid.md) | a paused home was paid for an event that was called for the next gate | fixed |
 | [N1026](N1026-a-switch-with-an-old-leader.md) | a switch of protocol was signed while the leader could not speak it | fixed |
 | [N1051](N1051-a-revoked-coordinator-that-was-down.md) | a revoked coordinator that was down got stale records signed | fixed |
 | [N1300](N1300-a-ven-beside-an-older-auditor.md) | a coordinator with a VEN got no record from an auditor of 0.3.0 | fixed |

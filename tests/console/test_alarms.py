@@ -23,6 +23,7 @@ from tests.console.support import Site
 from tests.protocol.support import LEADER, health, sending_through
 from tests.services.host.one_street import GENERATOR, Street
 from tests.signed import committed
+from tests.zones import clock_at
 
 
 def alarm(site: Site, board, code: str):
@@ -143,3 +144,17 @@ def test_a_request_that_comes_before_the_first_poll_after_a_pause_is_warned(tmp_
     monkeypatch.setattr(boards, "time", mock.Mock(time=lambda: time.time() + 1500))
     assert client.get("/api/schedule").json()["warnings"] == ["overdue"]
     assert "overdue" in [problem["code"] for problem in client.get("/api/health").json()["problems"]]
+
+
+@pytest.mark.parametrize("ahead_s", [3600, -3600])
+def test_an_acknowledgement_at_a_wrong_clock_covers_that_alarm_and_not_its_return(site, ahead_s):
+    site.report(states={2: "gone"})
+    client = site.client(board := site.board())
+    with clock_at(time.time() + ahead_s):
+        assert client.post("/api/alarms/hosts_gone/acknowledge").is_success
+    assert alarm(site, board, "hosts_gone").acknowledged
+    site.report()
+    assert not alarm(site, board, "hosts_gone")
+    site.report(states={2: "gone"})
+    again = alarm(site, board, "hosts_gone")
+    assert (again.acknowledged, again.acknowledged_earlier) == (None, None)

@@ -2,9 +2,11 @@ import sqlite3
 import time
 from contextlib import closing
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
+from hushgrid.console.clock import Clock
 from hushgrid.market.timetable import Timetable
 from tests.console.support import Site
 
@@ -61,3 +63,15 @@ def test_lost_records_that_come_back_at_their_own_pace_do_not_set_its_clock(tmp_
     site.refresh(board)
     assert board.records.recent.head == records[1]
     assert board.records.clock.now() == pytest.approx(time.time(), abs=60)
+
+
+def test_stale_records_that_a_slow_auditor_holds_up_alike_do_not_set_its_clock(monkeypatch) -> None:
+    clock, elapsed_s = Clock(lambda: time.time() - 300), [0.0]
+    monkeypatch.setattr(
+        "hushgrid.console.clock.time",
+        SimpleNamespace(time=lambda: 1e9 + elapsed_s[0], monotonic=lambda: elapsed_s[0]),
+    )
+    clock.reported_error_s = 0.0
+    for elapsed_s[0] in 300.0, 600.0, 900.0:
+        clock.see(SimpleNamespace(committed_at=1e9 + elapsed_s[0] - 60, status="stale"))
+    assert clock.now() == 1e9 + 900

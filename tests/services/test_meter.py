@@ -180,3 +180,11 @@ def test_a_subscription_that_is_refused_is_a_problem(substation: Substation, mon
         eventually(lambda: "refuses a subscription to meter" in (substation.meters[0].problem or ""))
         refused.clear()
         eventually(lambda: substation.meters[0].problem is None)
+
+
+def test_a_slow_clock_drops_no_reading_that_has_its_true_time(substation: Substation) -> None:
+    substation.coordinator(period_s=3600, fast_s=-1800, field="kw", time_field="at")
+    (meter,) = substation.meters
+    meter._timetable = Timetable(3600, time.time() + 900)
+    substation.send(f'{{"kw": 100, "at": {time.time() + 1800}}}')
+    substation.await_posted(100)

@@ -9,6 +9,7 @@ from hushgrid.market.device_names import OPTED_OUT
 from hushgrid.market.events import Event
 from hushgrid.market.outlook import HOUR
 from hushgrid.market.timetable import Timetable
+from hushgrid.protocol.device.judged import sitting_out
 from hushgrid.services.home.events import HomeEvents, migrate_opt_outs
 from tests.devices.homes import AGENT, BATTERY, Agent
 
@@ -32,16 +33,18 @@ def test_an_event_is_called_again_for_other_hours(tmp_path, hours, stands, is_to
     assert (home.sits_out(hours[0] * HOUR), event.opted_out, event.may_be_moved) == (stands, stands, is_told)
 
 
-@pytest.mark.parametrize(
-    ("pause", "hours", "opts_out"), [("on", (0, 1), True), ("on", (1, 2), False), ("off", (0, 1), False)]
-)
-def test_a_pause_is_an_opt_out_in_an_event_and_at_no_other_time(tmp_path, pause, hours, opts_out):
+@pytest.mark.parametrize("pause", ["on", "off"])
+@pytest.mark.parametrize("hours", [(0, 1), (1, 2)], ids=["known at the gate", "not known"])
+@pytest.mark.parametrize("has_an_event", [True, False])
+def test_a_pause_is_an_opt_out_in_an_event_and_at_no_other_time(tmp_path, pause, hours, has_an_event):
     agent = Agent(tmp_path, f"[devices.base]\n{BATTERY}")
     agent.home._events = home_told_of(tmp_path, hours)
     agent.home._choices.choose({"pause": pause})
     agent.report("base", power_kw=1)
     agent.report("battery", power_kw=5, soc_percent=50)
-    assert (OPTED_OUT in agent.home.bids(0, AGENT).names) == opts_out
+    marked = SimpleNamespace(opted_out=AGENT[: int(OPTED_OUT in agent.home.bids(0, AGENT).names)])
+    record = SimpleNamespace(event=has_an_event, generators={})
+    assert len(sitting_out(record, marked)) == (pause == "on" and has_an_event)
 
 
 def test_taking_part_in_one_half_of_an_event_that_was_split_leaves_the_other_opted_out(tmp_path):

@@ -1,7 +1,6 @@
 """The routes for alarms: those that have ended, and acknowledging one."""
 
 import asyncio
-import time
 from contextlib import suppress
 from typing import Annotated
 
@@ -39,7 +38,11 @@ def routes(board: Board) -> APIRouter:
             raise HTTPException(409, "It has just got worse. Read it again first.")
         Wait(request).check()  # or it could silence a problem that its sender never saw
         new = Acknowledged(
-            request.state.token.name, time.time(), problem.severity, problem.about, problem.extent
+            request.state.token.name,
+            board.records.clock.now(),
+            problem.severity,
+            problem.about,
+            problem.extent,
         )
         board.alarms.own = board.alarms.own | {code: new}
         with slots.take(), suppress(Unavailable):  # the alarm may be that the ledger is away

@@ -40,6 +40,11 @@ def with_acknowledgement(data: bytes, code: str, new: Acknowledged) -> bytes:
 class Alarms:
     def __init__(self, started_at: float) -> None:
         self._started_at = started_at
+        self._known_at_start: dict[str, list[Acknowledged]] = {}
+        self._known_at_worst: dict[str, list[Acknowledged]] = {}
+        """By code: those that it had when the problem began, and last got worse. Their dates may be wrong."""
+        self.ahead_s = 0.0
+        """How far this machine's clock is ahead of the market's time, by which acknowledgements are dated."""
         self.shared: dict[str, Acknowledged] = {}
         """Every console's, as last read from beside the ledger."""
         self.own: dict[str, Acknowledged] = {}
@@ -77,12 +82,17 @@ class Alarms:
         before = self._present.get(problem.code, problem)
         since = before.since or now
         worsened_at = now if _is_worse(problem, before) else before.worsened_at or now
-        known = filter(None, (source.get(problem.code) for source in (self.own, self.shared)))
+        known = [*filter(None, (source.get(problem.code) for source in (self.own, self.shared)))]
+        if before is problem:
+            self._known_at_start[problem.code] = known
+        if before is problem or _is_worse(problem, before):
+            self._known_at_worst[problem.code] = known
         dated: dict[str, object] = {"since": since, "worsened_at": worsened_at}
         for each in sorted(known, key=lambda each: each.at):
-            if each.at >= worsened_at and not _is_worse(problem, each):
+            is_later = each.at + self.ahead_s >= worsened_at or each == self.own.get(problem.code)
+            if is_later and each not in self._known_at_worst[problem.code] and not _is_worse(problem, each):
                 dated["acknowledged"] = Acknowledgement(by=each.by, at=each.at)
-            elif each.at >= since:
+            elif each.at + self.ahead_s >= since and each not in self._known_at_start[problem.code]:
                 dated["acknowledged_earlier"] = Acknowledgement(by=each.by, at=each.at)
         return problem.model_copy(update=dated)
 

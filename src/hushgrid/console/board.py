@@ -218,6 +218,7 @@ class Board:
         with suppress(BadInput):  # the coordinator reports a directory that it can't use
             self.layout = layout_of(self.directory())
         health = self._diagnose(now)
+        self.alarms.ahead_s = time.time() - self.records.clock.now()
         self._health = health.model_copy(update={"problems": self.alarms.follow(health.problems, now)})
 
     def _diagnose(self, now: float) -> ClusterHealth:

@@ -2,6 +2,7 @@
 
 A record is dated by the market's time as it is committed. So one that is seen as it comes tells that time.
 One alone may be old, as after a pause or during a restore. So it takes two that came at the market's pace.
+The later must be fresh, since stale ones can all be equally late, as when the auditor's clock is slow.
 Until then it goes by its coordinator, if that leads, or else by the auditor.
 """
 
@@ -32,7 +33,7 @@ class Clock:
         self._seen = head.committed_at, now
         if self._offset_s is not None and head.committed_at > now + self._offset_s + CLOCK_SLACK_S:
             self._offset_s = None  # no record comes early, so this machine has been suspended
-        if before:
+        if before and head.status != "stale":
             apart_s, waited_s = head.committed_at - before[0], now - before[1]
             if abs(apart_s - waited_s) < min(CLOCK_SLACK_S, apart_s) / 2:
                 self._offset_s = head.committed_at - now

@@ -7,7 +7,7 @@ from hushgrid.market.units import Index
 UNSTEERED = " (unsteered)"
 """This ends the name of a device while it is bid as fixed load, as when it is paused or silent."""
 OPTED_OUT = "(opted out)"
-"""A home that has opted out of a peak event bids 0 kW under this name, so that its host claims no credit."""
+"""A home that is paused or has opted out bids 0 kW under this name, so that it claims no event's credit."""
 
 
 def shared_names(

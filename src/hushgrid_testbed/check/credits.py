@@ -1,8 +1,8 @@
 """Whether the ledger says truly who acted on each record, since members are paid by that.
 
 A participant has *followed* a fresh record if its devices acted on their fresh setpoints, and it had not
-opted out. The next record's `not_acted` must list every participant that has not, and none that has.
-Nor may a later record have a late receipt for one that has not.
+opted out of its event. The next record's `not_acted` must list every participant that has not, and none
+that has. Nor may a later record have a late receipt for one that has not.
 """
 
 from collections.abc import Iterator
@@ -73,6 +73,8 @@ class Credits:
         opted_out[bids.agent[np.array([name == OPTED_OUT for name in bids.names], np.bool_)[bids.device]]] = (
             True
         )
+        if not _is_of_an_event(entry):  # only a generator's mark then counts, which says that it is failing
+            opted_out &= np.isin(np.arange(len(opted_out)), [*entry.generators])
         up, _ = self._excuses.stayed_up_and_healthy(entry.interval)
         up &= self._excuses.stayed_up_and_healthy(entry.interval + 1)[0]
         up &= ~self._excuses.disk_lost(entry.interval)
@@ -84,6 +86,13 @@ class Credits:
         self._last = _Deeds(entry.interval, followed, idle)
         if entry.controls and entry.controls.events:
             self._unpaid[entry.hash] = np.flatnonzero(idle | ~taking_part)
+
+
+def _is_of_an_event(entry: Entry) -> bool:
+    events = entry.controls.events if entry.controls else ()
+    return any(
+        first <= entry.interval < (end if ended is None else ended) for first, end, *_, ended in events
+    )
 
 
 def _late_receipts(entry: Entry) -> Iterator[tuple[str, list[int]]]:

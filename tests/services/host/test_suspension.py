@@ -206,7 +206,7 @@ def test_a_console_has_the_time_again_with_the_first_record(monkeypatch):
     )
     clock = consoles.Clock(lambda: None)
     for clocks.monotonic, clocks.wall in (0.0, 1000.0), (300.0, 1300.0), (301.0, 1900.0):
-        clock.see(SimpleNamespace(committed_at=clocks.wall))
+        clock.see(SimpleNamespace(committed_at=clocks.wall, status="fresh"))
     assert clock.now() == 1900.0
 
 

@@ -13,6 +13,7 @@ from hushgrid.market.device_names import OPTED_OUT
 from hushgrid.market.events import Call
 from hushgrid.market.requests import Listing, Request
 from hushgrid.market.setpoints import Setpoints
+from hushgrid.protocol.device import judged, steering
 from hushgrid_testbed.check.calls import Calls
 from hushgrid_testbed.check.evidence import Fault, Given
 from hushgrid_testbed.check.verdict import Findings
@@ -55,12 +56,19 @@ def test_not_acted_may_not_list_a_home_that_acted_unless_a_fault_kept_it_from_sa
     assert_clean(run)
 
 
-def test_it_must_list_one_that_opted_out():
-    run = correct_run(Market(ROLES, [[*bids(1), Row(3, OPTED_OUT, 0, 0, 0, 0)], bids(1)]))
-    assert_breaks(run, 3, 1, "not_acted lacks an agent")
-    run.records[1]["not_acted"] = [3]
-    run.rechain()
-    assert_clean(run)
+@pytest.mark.parametrize("has_an_event", [True, False])
+@pytest.mark.parametrize("is_listed", [True, False])
+def test_it_must_list_one_that_opted_out_of_an_event_and_no_other(monkeypatch, has_an_event, is_listed):
+    for module in judged, steering:
+        monkeypatch.setattr(module, "sitting_out", lambda _, told: told.opted_out[: int(is_listed)])
+    rows = [Row(home, "load", 3, 1, 100, 300) for home in range(4)] + [Row(3, OPTED_OUT, 0, 0, 0, 0)]
+    market = Market(("home",) * 4, [rows] * 2)
+    cluster = connected(market, [60] * 2, [0] * 2, fleet={"programme": PROGRAMME})
+    if has_an_event:
+        order(cluster, call=CALL)
+    cluster.run()
+    due = [] if has_an_event == is_listed else ["lacks" if has_an_event else "lists"]
+    assert [finding.split("not_acted ")[1].split()[0] for finding in audit(cluster)] == due
 
 
 def played(*orders: dict, **setup):

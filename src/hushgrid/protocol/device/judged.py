@@ -124,7 +124,7 @@ class Judged(NamedTuple):
 def sitting_out(record: Record, setpoints: Setpoints) -> Index:
     """Returns the agents that must not confirm acting on the record, as their bids had the mark for that.
 
-    A home sets it by the record before. If the event has been cancelled since, its pause stays its secret.
+    A failing generator's always counts. A home's counts only in an event, so a pause is otherwise secret.
     """
     marked = setpoints.opted_out
     return marked if record.event else marked[among(marked, np.array([*record.generators], marked.dtype))]

@@ -143,7 +143,7 @@ class MqttMeter:
             return
         heard = read(message.payload, self._config.field or None, self._config.time_field)
         if heard and heard.taken_at is not None:
-            now = time.time()
+            now = max(time.time(), self._now())  # a stamp is ahead only if it is so by both
             taken_at = now - max(self._clock.age_s(now - heard.taken_at, now), 0.0)
             if taken_at < self._taken_at <= now:
                 return
@@ -183,7 +183,7 @@ class MqttMeter:
             interval = interval_in_force(self._reader)
             has_waited = time.monotonic() > heard_at + self._pause_s  # the ledger may have moved on meanwhile
             is_old = is_from_before(interval, heard.taken_at, self._timetable)
-            came_at = time.time() - self.clock_error_s
+            came_at = self._now()
             reading = Reading(
                 interval, heard.value * self._config.kw_per_unit, came_at=came_at, taken_at=heard.taken_at
             )
@@ -191,6 +191,10 @@ class MqttMeter:
                 self._filed = reading
             self._heard = None
         return self._filed
+
+    def _now(self) -> float:
+        """Returns the market's time."""
+        return time.time() - self.clock_error_s
 
     def _check_for_a_pause(self) -> None:
         now = time.monotonic()
@@ -202,7 +206,7 @@ class MqttMeter:
         """One that follows closely on another waits, to spare the ledger's store, but not past a gate."""
         if self._posted is None or self._posted[0] != reading.interval:
             return True
-        now, interval_at = time.time(), self._timetable.interval_at
+        now, interval_at = self._now(), self._timetable.interval_at
         is_near_a_gate = interval_at(now) != interval_at(now + self._gap_s)
         return is_near_a_gate or time.monotonic() >= self._posted[1] + self._gap_s
 

@@ -52,9 +52,6 @@ class HomeEvents:
             events.append(HomeEvent(*span, span.starts_at <= wall_s, opted_out, may_be_moved, premium))
         return [event for event in events if wall_s < event.ends_at]
 
-    def has_one_in(self, interval: int) -> bool:
-        return event_at(self._listed(), interval) is not None
-
     def sits_out(self, interval: int) -> bool:
         event = event_at(self._listed(), interval)
         return event is not None and self._has_opted_out(self._span(event))

@@ -196,7 +196,8 @@ class _Home:
             self._read_the_record(interval)
         self._mind_an_outage(agents)
         self._apply_opt_out(interval)
-        opts_out = self._is_paused and self._events.has_one_in(interval)
+        # An event may yet be called for this gate, so its record decides whether the pause is told.
+        opts_out = self._is_paused and not self._is_public(agents)
         self._choices_at_gate = self._choices.values()
         bids = self._household.bids(interval, agents)
         no_gate_has_closed = self._since_gate_s(interval) > self.world.now() - self._started_at
