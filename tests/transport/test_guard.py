@@ -105,7 +105,19 @@ def test_a_guard_that_was_paused_blames_no_home_whose_line_drops_each_connection
 def test_a_server_is_listed_by_the_total_that_has_grown_too_much(since, connections, order):
     before = {"msgs_from": 10**7, "bytes_from": 10**10, "pending": 10**10}
     totals = {name: before[name] + more for name, more in zip(before, since, strict=True)}
-    assert order_due(totals, before, connections) == order
+    assert order_due(totals, before, connections, unlisted_s=1.0) == order
+
+
+@pytest.mark.parametrize("connections", [20, 5000, 50_000])
+def test_a_home_that_sends_twice_its_limit_is_cut_off_in_seconds_however_large_its_server(connections):
+    """It is read only with the lists, and its last reading is a day old."""
+    debts, listed_at, when_listed = connected(HOME), 0.0, {}
+    for second in range(1, 17):
+        totals = {"msgs_from": 10_000 * second, "bytes_from": 0, "pending": 0}
+        if order_due(totals, when_listed, connections, second - listed_at):
+            listed_at, when_listed = second, totals
+            [*debts.read(HOME._replace(messages=totals["msgs_from"]), 86_400.0 + second)]
+    assert offences(debts) == {HOME.host: "flooding"}
 
 
 @pytest.mark.processes

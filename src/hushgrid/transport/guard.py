@@ -169,11 +169,15 @@ class Debts:
             yield from list(account.connections)
 
 
-def order_due(totals: dict[str, int], when_listed: dict[str, int], connections: int) -> str | None:
+def order_due(
+    totals: dict[str, int], when_listed: dict[str, int], connections: int, unlisted_s: float
+) -> str | None:
     """Returns the order whose total has grown most since its last list, if that is worth another.
 
-    It is once a single home could be over its limit, and a large server has carried as much as a clearing.
+    It is once a single home could be over its limit. Within a few seconds of any other list, a large server
+    must also have carried as much as a clearing.
     """
+    connections *= unlisted_s < _LIMIT_S
     grown = {
         order: abs(totals[order] - when_listed.get(order, 0)) / max(limit, usual * connections)
         for order, (limit, usual) in _ORDERS.items()
@@ -234,7 +238,7 @@ class Guard:
         self._totals_when_listed: dict[str, int] = {}
         self._busiest: dict[str, list[int]] = {}
         """Both are by order."""
-        self._read_at = 0.0
+        self._listed_at = self._read_at = 0.0
         self._awaits_totals = False
         self._invited: set[int] = set()
         """The connections of invitations, whose limits are too low to show in the totals."""
@@ -351,7 +355,8 @@ class Guard:
         self._connections, self._awaits_totals = stats["connections"], False
         carried = stats["received"]["msgs"], stats["received"]["bytes"], stats["sent"]["bytes"]
         totals = dict(zip(_ORDERS, carried, strict=True))
-        order = order_due(totals, self._totals_when_listed, self._connections)
+        unlisted_s = time.monotonic() - self._listed_at
+        order = order_due(totals, self._totals_when_listed, self._connections, unlisted_s)
         if order and self._list_the_busiest(order):
             self._totals_when_listed[order] = totals[order]
 
@@ -361,7 +366,7 @@ class Guard:
     def _list_the_busiest(self, order: str) -> bool:
         """Returns False, and does nothing, while another list is awaited."""
         if is_free := (now := time.monotonic()) >= self._ask_again_at:
-            self._order, self._ask_again_at = order, now + _LIST_LOST_AFTER_S
+            self._order, self._listed_at, self._ask_again_at = order, now, now + _LIST_LOST_AFTER_S
             self._list(sort=order, limit=_BUSIEST)
         return is_free
 
