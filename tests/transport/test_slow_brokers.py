@@ -2,13 +2,16 @@
 
 import math
 import signal
+import time
 from contextlib import closing, contextmanager
+from functools import partial
 
 import psutil
 import pytest
 
-from hushgrid.transport import nats
-from hushgrid.transport.route_check import WAY_AFTER_A_RETURN_S, WAY_BACK_S, Returns
+from hushgrid.transport import nats, route_check
+from hushgrid.transport.broker_links import credentials
+from hushgrid.transport.route_check import WAY_AFTER_A_RETURN_S, WAY_BACK_S, Returns, RouteCheck
 from hushgrid.transport.whereabouts import Whereabouts
 from tests.transport.clients import Client
 from tests.transport.support import COORDINATOR, HOST_0, Brokered
@@ -75,27 +78,40 @@ def test_a_subscription_is_followed_by_another_change_in_case_the_server_has_mis
     assert not home.was_told("Violation")
 
 
-def doubt_and_cut_s(probes_are_late: bool) -> tuple[int, int]:
+@pytest.mark.processes
+def test_a_server_whose_probes_cannot_go_out_is_cut_off_only_once_it_hears_no_broker(net, monkeypatch):
+    monkeypatch.setattr(route_check, "_OWN_WAY_BACK_S", 2.5)
+    links = net.start(COORDINATOR).links
+    keys = partial(credentials, net.keys(COORDINATOR))
+    check = RouteCheck(net.loop, COORDINATOR, links.brokers, keys, lambda *_: None, links.whereabouts)
+    net.closing.append(check)
+    late_at = time.monotonic() + 3.0
+    net.until(lambda: check.tick() or (time.monotonic() > late_at and not check.route().is_cut))
+    with stopped(*net.brokers):
+        net.until(lambda: check.tick() or check.route().is_cut)
+
+
+def doubt_and_cut_s(brokers_answer: bool) -> tuple[int, int]:
     """For 15 s no probe is back in time. Returns for how long the route is unsound, and is cut."""
     returns, routes = Returns(["a", "b"], 0.0, Whereabouts(lambda: range(100), lambda _: "a")), []
     for now in range(100):
         if not 10 <= now < 25:
             returns.note_probe("a", now)
             returns.note_probe("b", now)
-        elif probes_are_late and now >= 15:
-            returns.note_late_probe(now)
+        elif brokers_answer and now >= 15:
+            returns.note_life(now)
         routes.append(returns.route(now))
     return sum(route.sound_at < now for now, route in enumerate(routes)), sum(each.is_cut for each in routes)
 
 
-def test_probes_that_come_back_late_show_that_a_rush_of_logins_is_no_cut():
-    assert doubt_and_cut_s(probes_are_late=True) == (15 + math.ceil(WAY_AFTER_A_RETURN_S), 0)
-    assert doubt_and_cut_s(probes_are_late=False) == (15 + WAY_BACK_S, 6)
+def test_brokers_that_answer_late_show_that_a_rush_of_logins_is_no_cut():
+    assert doubt_and_cut_s(brokers_answer=True) == (15 + math.ceil(WAY_AFTER_A_RETURN_S), 0)
+    assert doubt_and_cut_s(brokers_answer=False) == (15 + WAY_BACK_S, 6)
 
 
-def test_the_old_probes_of_brokers_that_thaw_do_not_hide_that_they_were_away():
+def test_the_first_word_of_brokers_that_thaw_does_not_hide_that_they_were_away():
     returns = Returns(["a", "b"], 0.0, Whereabouts(lambda: range(100), lambda _: "a"))
-    returns.note_late_probe(20.0)
+    returns.note_life(20.0)
     for now in range(20, 60):
         returns.note_probe("a", now)
         returns.note_probe("b", now)

@@ -206,6 +206,11 @@ class NatsClient:
     def server(self) -> str:
         return self._server
 
+    @property
+    def heard_at(self) -> float:
+        """When any server last showed life, by the monotonic clock."""
+        return self._heard_at
+
     def could_move_to(self, server: str) -> bool:
         return server != self._server and server in self._servers
 

@@ -4,7 +4,9 @@ A node that runs cells sends itself *probes*, by the connection that its hosts' 
 them at each broker of the pair. A broker that returns none is dead, frozen or cut off, and so are its hosts
 until they have moved. It is written off once they have had the time for that. They need much less if it is
 dead or frozen, but only they can tell that it is: see `whereabouts`.
-A probe that comes back late does not show that a broker is sound, but only that this node reaches it.
+
+Brokers that still answer the listeners are only slow, as in a rush of logins. The node is then not *cut off*,
+and its hosts need no more time than after any short absence.
 """
 
 import asyncio
@@ -47,7 +49,7 @@ class Returns:
         """By broker: when the newest probe that it has returned was sent."""
         self._hung_up: set[str] = set()
         """Since that probe."""
-        self._settled_at = self._late_probe_at = -math.inf
+        self._settled_at = self._heard_at = -math.inf
 
     def note_hang_up(self, broker: str) -> None:
         self._hung_up.add(broker)
@@ -62,11 +64,11 @@ class Returns:
         self._whereabouts.exodus.pop(broker, None)
         self._sent_at[broker] = max(self._sent_at[broker], sent_at)
 
-    def note_late_probe(self, now: float) -> None:
-        """The broker is slow, as in a rush of logins, or it has just thawed."""
-        if self._is_cut(now):
-            self._settled_at = max(self._settled_at, now + WAY_BACK_S)
-        self._late_probe_at = now
+    def note_life(self, heard_at: float) -> None:
+        """A broker has said something. The first word after a cut dates the hosts' way back."""
+        if self._is_cut(heard_at):
+            self._settled_at = max(self._settled_at, heard_at + WAY_BACK_S)
+        self._heard_at = max(self._heard_at, heard_at)
 
     def note_own_stall(self, stalled_s: float, now: float) -> None:
         """It sent no probe for so long. That says nothing of the brokers, but hosts may have left them."""
@@ -81,7 +83,7 @@ class Returns:
         return Route(sound_at, WAY_BACK_S, self._is_cut(now))
 
     def _is_cut(self, now: float) -> bool:
-        return now > max(self._late_probe_at, *self._sent_at.values()) + _OWN_WAY_BACK_S
+        return now > max(self._heard_at, *self._sent_at.values()) + _OWN_WAY_BACK_S
 
     def _in_use(self) -> dict[str, float]:
         """Returns the brokers that may still have hosts. None is written off while no other works."""
@@ -139,23 +141,20 @@ class RouteCheck:
             ear.client.close()
 
     def hear(self, broker: str, probe: bytes) -> None:
-        """A broker that thaws can't hide its absence by returning old probes."""
-        if (sent_at := self._probes.get(probe)) is None:
-            return
-        if (now := time.monotonic()) < sent_at + ANSWER_S + _IDLE_PROBE_EVERY_S:
-            self._returns.note_probe(broker, sent_at)
-        else:
-            self._returns.note_late_probe(now)
+        if probe in self._probes:
+            self._returns.note_probe(broker, self._probes[probe])
 
     def note_hang_up(self, broker: str) -> None:
         self._returns.note_hang_up(broker)
 
     def _probe(self, every_s: float) -> None:
+        """Old probes are forgotten, so that a broker that thaws can't hide its absence by returning them."""
         now = time.monotonic()
         if ANSWER_S < (stalled_s := now - self._probed_at) < math.inf:
             self._returns.note_own_stall(stalled_s, now)
+        self._returns.note_life(max(ear.client.heard_at for ear in self._ears))
         if now >= self._probed_at + every_s:
-            self._probes = {probe: at for probe, at in self._probes.items() if now < at + WAY_BACK_S}
+            self._probes = {probe: at for probe, at in self._probes.items() if now < at + ANSWER_S}
             probe = secrets.token_bytes(8)
             self._probes[probe] = self._probed_at = now
             self._publish(self._subject, probe)
