@@ -5,16 +5,21 @@ again at once. A `site` is every server at the leader's. A `carrier` is a fifth 
 fifths of the swarm's processes. Both freeze, so no connection is closed. The site then wakes up, and the
 homes all start again at once. A `replica` is the auditor's that signed the last record. In a `blackout` every
 server is killed, and all start again but those at the leader's site, which stay down to the end.
+Each etcd is then told at once to do without its lost member, as an operator would.
 With `cpu`, the servers have a third of the cores that they need.
 """
 
 import itertools
 import statistics
+import threading
 import time
 from collections.abc import Sequence
 from typing import Any
 
 from benchmarks.field.squeezing import Squeeze
+from hushgrid.system.config import load_table
+from hushgrid_etcd import override
+from hushgrid_etcd.config import MemberConfig
 from hushgrid_testbed.cluster.launcher import Launcher
 from hushgrid_testbed.cluster.provision import site_of
 from hushgrid_testbed.cluster.stage import read_lines
@@ -62,6 +67,13 @@ class Kills:
             self._held += [name for name in names if name not in lost]
             while victim in ("every-broker", "blackout") and self._held:
                 nodes.revive(self._held.pop())
+            for role, _, number in (name.rpartition("-") for name in lost):
+                self._do_without(role, int(number))
+
+    def _do_without(self, role: str, number: int) -> None:
+        for etcd in (each for own, each in self._launcher.etcds.items() if own == role):
+            config = load_table(etcd.member_files[number - 1], MemberConfig)
+            threading.Thread(target=override.give, args=(config, number), daemon=True).start()
 
     def figures(self, clearing_s: Sequence[float]) -> list[dict[str, Any]]:
         """`usual_s` is the median of the unstruck intervals, by their passes."""

@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** An overdue stale record lists who is enrolled when it is written, and `settle` paid by that list. No leader has the directory of a past gate, so the record can't be mended.
 
-**Fix.** Each cell's notes have the second at which each agent was enrolled and retired, so a restore brings them back. `settle` undoes the changes that came between a stale record's gate and its commit. It does not go by the dates alone: a board's wrong clock would then change the pay of every stale interval, and older homes have no dates. A second fault of the kind was fixed with it: who sat out an event was judged by one month's part of the event.
+**Fix.** Each cell's notes have the second at which each agent was enrolled and retired, so a restore brings them back. `settle` undoes the changes that came between a stale record's gate and its commit. It does not go by the dates alone: a board's wrong clock would then change the pay of every stale interval, and older homes have no dates. A second fault of the kind was fixed with it, which a later test also found (TT2): who sat out an event was judged by one month's part of the event.
 
 **Test.** `tests/authority/test_settlement.py`: `test_a_stale_record_that_was_written_late_pays_those_who_were_enrolled_at_its_gate` and `test_who_sat_out_an_event_across_a_months_end_goes_by_the_whole_event`.
 

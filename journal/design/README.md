@@ -85,7 +85,8 @@ today's core. For speed, start with [where the time goes at 400,000 homes](where
 | [Signing what is posted beside the ledger](signed-posts.md) | Prices and controls that a thief in the store can't forge | |
 | [Old lists of agents leave etcd](archive.md) | How the ledger stays within etcd's quota | |
 | [etcd forgets, when a member does](etcd-data-loss.md) | Members that come back with an old or empty disk | |
-| [Two members go on without the third](two-of-three.md) | When two disks can be trusted after a blackout | |
+| [Two members go on without the third](two-of-three.md) | When two disks can be trusted after a blackout | by the next |
+| [Two members wait for the third, or for a person](two-members-wait.md) | Why two disks are never trusted unaided | |
 | [A flipped bit in the ledger](ledger-damage.md) | Finding and healing damage in the store | |
 | [Who may append](ledger-leadership.md) | Leases and fencing in the store | in part, by [commit.md](commit.md) |
 | [Clocks](clocks.md) | The market's time is the middle of three clocks | in part, by [what-devices-are-told.md](what-devices-are-told.md) |

@@ -1,5 +1,7 @@
 # Two members go on without the third
 
+This is superseded by [two-members-wait](two-members-wait.md).
+
 ## The problem
 
 A member of `hushgrid ledger member` never trusted its own disk after a restart, since [an old disk looks like any other](etcd-data-loss.md).

@@ -18,12 +18,12 @@ PROGRAM_VARIABLE = "HUSHGRID_ETCD"
 CRASHED = 2
 """The exit code of a Go program after a panic or a fault, which is how etcd meets a broken database."""
 _HANDOVER_S = 2.0
-_KNOWN_SERIES = ("3.4.", "3.5.", "3.6.")
-"""`raft_log` reads and writes the log of these. With any other, a misreading could lose records."""
+_KNOWN_SERIES = ("3.4.", "3.5.")
+"""`raft_log` reads and writes the log of these. With one that is untested, it could lose records."""
 _LOSING_WRITES = re.compile(r"3\.5\.[012]\b")
 """When one of these is killed, it may skip writes that it has confirmed."""
 _REMEDY = (
-    "install etcd 3.4, 3.5 from 3.5.3 on, or 3.6 (on Debian 12 or 13, `apt-get install etcd-server`),"
+    "install etcd 3.4, or 3.5 from 3.5.3 on (on Debian 12 or 13, `apt-get install etcd-server`),"
     f" or set {PROGRAM_VARIABLE} to its path"
 )
 

@@ -21,6 +21,8 @@ import google_crc32c
 BAD_SECTOR = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 """What reading one gives. File systems give the last two for a failed checksum."""
 _ENTRY, _STATE, _CHECKSUM, _SNAPSHOT = 2, 3, 4, 5
+_ORDINARY = 0
+"""The type of an entry that changes no members."""
 _WORD = 8
 _SECTOR = 512
 
@@ -32,6 +34,8 @@ class RaftLog:
     term: int = 0
     committed: int = 0
     """The index up to which it notes that entries are committed. That note is a write behind."""
+    members_since: tuple[int, int] = (0, 0)
+    """The term and index of the last change of members, unless that has been purged."""
     file: Path | None = None
     """With `offset` and `checksum`: where the next frame would go."""
     offset: int = 0
@@ -113,6 +117,8 @@ def _is_torn(rest: bytes) -> bool:
 def _note(log: RaftLog, kind: int, numbers: dict[int, int]) -> None:
     if kind == _ENTRY:  # a later entry replaces any at or after its index
         log.last = numbers.get(2, 0), numbers.get(3, 0)
+        if numbers.get(1, _ORDINARY) != _ORDINARY:
+            log.members_since = log.last
     elif kind == _SNAPSHOT:
         log.last = max(log.last, (numbers.get(2, 0), numbers.get(1, 0)))
     elif kind == _STATE:

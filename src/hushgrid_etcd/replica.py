@@ -15,7 +15,7 @@ from hushgrid.ledger.audit.log import AuditReader
 from hushgrid.ledger.chain import BrokenChain, walk
 from hushgrid.ledger.etcd import EtcdReader
 from hushgrid.ledger.gateway import Gateway, encoded
-from hushgrid.protocol.ledger import Damaged
+from hushgrid.protocol.ledger import Damaged, Unavailable
 from hushgrid.protocol.record import Record
 
 Heads = dict[str, tuple[int, str]]
@@ -37,6 +37,15 @@ class Replica:
         """As far as it has been verified."""
         self.archived: set[tuple[str, int]] = set()
         """Likewise, the prefix and the first interval of each day whose lists have left it."""
+
+    def has_quorum(self) -> bool:
+        """A linearizable read is answered only with a quorum, and only by a member that has caught up."""
+        gateway = Gateway(self._client, [self._url])
+        try:
+            gateway.call("kv/range", {"key": encoded("quorum")}, within_s=1.0, attempt_s=1.0)
+        except Unavailable:
+            return False
+        return True
 
     def ledgers(self) -> list[str]:
         """Returns their prefixes. Raises `BrokenChain`."""

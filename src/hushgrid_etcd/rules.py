@@ -9,17 +9,15 @@ A member that is not running etcd *waits*. It leaves that state in one of four w
    Two empty disks decide nothing while the third is out of reach.
 3. **Accept** such an invitation, and join the founder. Clients are served only through joined members, so
    everything that they see is on two disks.
-4. **Resume.** One member has long been out of reach, and the logs of the other two *agree*: each holds all
-   that the other notes as committed. Both start etcd on their own disks, as the members that they were.
+4. **Resume.** An operator has told this member, in this wait, to do without another. It and the remaining one
+   start etcd on their own disks, as the members that they were.
 
 An invitation names one *wait*, and a member begins a new wait whenever it may have changed. So the founder
 and the member that accepts have both been out of any cluster since a moment when all three waited. The third
 alone can commit nothing. So no record is missed, and two founders can't both come to serve.
 
-Any two disks hold every confirmed write between them, unless one is empty or old. Such a disk lacks entries
-that the other notes as committed, and so does one that was only away. Those look alike, so both wait for the
-third. A copy from the very moment at which the other member stopped can't be told from a true disk. The
-leader then gets the records back from its witnesses, and the third member keeps a disk that has more.
+Any two disks hold every confirmed write between them, unless one is empty or old. But a copy from the moment
+at which the other member stopped can't be told from a true disk. So two members never resume by themselves.
 
 Nothing is copied unverified. A founder invites only once its own replica is verified, and holds every record
 that any member is known to have held. If it fails that, it is *damaged*, and the next in rank founds. That
@@ -50,8 +48,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     last: tuple[int, int] = (0, 0)
     """While it waits: the term and index at which its most complete log ends."""
     term: int = 0
-    committed: int | None = None
-    """While it waits: the index up to which that log notes that entries are committed."""
+    members_since: tuple[int, int] | None = None
+    """While it waits: the term and index of that log's last change of members. None if it may not resume."""
     heads: Heads = {}
     """The newest records that it has verified on its disk."""
     damage: str | None = None
@@ -63,7 +61,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     invites: str | None = None
     """A founder's: the wait that may join it."""
     resumes_with: str | None = None
-    """The wait whose log agreed with this member's, which is to resume too."""
+    """The other member's wait, which is to resume too."""
     client_url: str = ""
     revoked: frozenset[str] = frozenset()
     """The serial numbers of the clients that it knows to be revoked."""
@@ -104,20 +102,24 @@ def founder(members: Sequence[Status]) -> Status | None:
     return best if len(written) == len(members) - 1 or any(one.last == reach for one in written) else None
 
 
-def partner(me: Status, others: Others, is_overdue: bool) -> Status | None:
-    """The member with which this one may resume. `is_overdue` says that one has long been out of reach."""
+def partner(me: Status, others: Others, without: int | None) -> Status | None:
+    """The member with which this one may resume. An operator's override names the one to do `without`."""
     heard = [other for other in others if other is not None]
     leading = [other for other in heard if other.resumes_with == me.wait]
-    agreeing = [other for other in heard if is_overdue and len(heard) == 1 and _agree(me, other)]
-    return next(iter(leading + agreeing), None)
+    kept = [other for other in heard if without is not None and other.number != without]
+    return next(iter(leading + [other for other in kept if not why_not_resume(me, other)]), None)
 
 
-def _agree(*pair: Status) -> bool:
-    """Logs that end in one term are the same as far as the shorter goes."""
-    (term, shorter), (other_term, _) = sorted(one.last for one in pair)
-    are_whole = all(one.state == "waiting" and one.damage is None for one in pair)
-    hold_all = all(one.committed is not None and one.committed <= shorter for one in pair)
-    return are_whole and hold_all and term == other_term and shorter > 0
+def why_not_resume(*pair: Status) -> str | None:
+    """Two logs must be of one cluster. An abandoned founder's is one of its own, and could serve alone."""
+    for one in pair:
+        if one.state != "waiting":
+            return f"member {one.number} is {one.state}, and not waiting"
+        if one.damage is not None or one.members_since is None or one.last == (0, 0):
+            return f"member {one.number} has no disk that it can go on from, or runs an earlier release"
+    one, other = pair
+    is_one_cluster = one.last[0] == other.last[0] or (0, 0) != one.members_since == other.members_since
+    return None if is_one_cluster else "one of the two was away while the cluster's members changed"
 
 
 def stuck(me: Status, others: Others) -> bool:

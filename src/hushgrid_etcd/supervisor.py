@@ -17,7 +17,7 @@ from hushgrid.ledger.gateway import Gateway, client_context, encoded, http_clien
 from hushgrid.ledger.scrub import Scrub
 from hushgrid.protocol.ledger import NeedsUpgrade, Unavailable
 from hushgrid.protocol.record import Record
-from hushgrid_etcd import rules
+from hushgrid_etcd import override, rules
 from hushgrid_etcd.archivist import Archivist
 from hushgrid_etcd.clients import Clients
 from hushgrid_etcd.config import MemberConfig
@@ -34,7 +34,7 @@ _LOOK_WHILE_SERVING_S = 0.25
 _PATIENCE_S = 10.0
 """How long all may be adrift, with no copy growing, before they start over. It doubles each time.
 
-Two members wait so long for the third before they do without it."""
+A member that has no quorum waits so long for the third before it stops, so that an override can start it."""
 _MAX_PATIENCE_S = 1800.0
 _MAX_BACKOFF_S = 5.0
 _CHANGE_S = 3.0
@@ -42,6 +42,7 @@ _TURN_S = 15.0
 """The longest that each member is waited for, when they restart one at a time."""
 _FAILURES_UNREMARKED = 2
 _WARN_AT_SHARE_OF_QUOTA = 0.75
+_RUNBOOK = "See the runbook, under 'No quorum'"
 _LACKS_DAYS = (
     "serving, but it could not copy all of the archive: replace no other disk until it has caught up"
 )
@@ -113,7 +114,7 @@ class Supervisor:
             if rules.invitee(me, others, others) and (invitee := rules.invitee(me, others, self._others())):
                 self._status = replace(me, state="running")
                 return self._found(invitee, life, [one for one in (me, *others) if one], term)
-            if life and (partner := rules.partner(me, others, self._is_one_overdue())):
+            if life and (partner := rules.partner(me, others, override.read(self._config, me.wait))):
                 self._status = replace(me, state="running", resumes_with=partner.wait)
                 return self._resume(partner, life, term)
             if rules.stuck(me, others):
@@ -123,7 +124,7 @@ class Supervisor:
                     raise Unavailable("trying this disk again, in case the fault lay elsewhere")
             if missing := self._unheard | _failing(others):
                 away = "; ".join(f"member {number} ({why})" for number, why in sorted(missing.items()))
-                self._say(f"no quorum, and this disk may be out of date: waiting for {away}")
+                self._say(f"no quorum, and this disk may be out of date: waiting for {away}. {_RUNBOOK}")
             time.sleep(_LOOK_EVERY_S)
 
     def _begin_wait(self, life: Life | None) -> Status:
@@ -137,9 +138,9 @@ class Supervisor:
         # A failed founding has lengthened the log and added no record, so the rank from before it stands.
         # That log may leave its member alone in a cluster, so nobody resumes with it.
         if self._founding:
-            self._status = replace(self._status, committed=None)
+            self._status = replace(self._status, members_since=None)
         else:
-            self._status = replace(self._status, last=raft_log.last, committed=raft_log.committed)
+            self._status = replace(self._status, last=raft_log.last, members_since=raft_log.members_since)
         wait = secrets.token_hex(16)
         heads = self._disk.heads()
         self._status = replace(self._status, state="waiting", wait=wait, term=raft_log.term, heads=heads)
@@ -184,7 +185,7 @@ class Supervisor:
         return folder
 
     def _resume(self, partner: Status, life: Life, term: int) -> Path:
-        self._say(f"this log agrees with member {partner.number}'s, so the two go on without the third")
+        self._say(f"by an override, this member and member {partner.number} go on without the third")
         move_on(life.folder, term)
         self._start(life.folder, ["--initial-cluster-state=existing"])
         return life.folder
@@ -405,13 +406,7 @@ class Supervisor:
         return self._etcd is None or self._etcd.poll() is not None
 
     def _has_quorum(self) -> bool:
-        """A linearizable read is answered only with a quorum, and only by a member that has caught up."""
-        gateway = Gateway(self._client, [self._status.client_url])
-        try:
-            gateway.call("kv/range", {"key": encoded("quorum")}, within_s=1.0, attempt_s=1.0)
-        except Unavailable:
-            return False
-        return True
+        return Replica(self._client, self._status.client_url).has_quorum()
 
     def _others(self) -> Others:
         others: list[Status | None] = []

@@ -1,5 +1,6 @@
 """One file of machines gives every server's folder and units, and says if the machines are too few."""
 
+import os
 import random
 import shutil
 import subprocess
@@ -10,7 +11,9 @@ from pathlib import Path
 import pytest
 import tomli_w
 
+from hushgrid.authority.deployment import opened
 from hushgrid.authority.register import Register
+from tests.authority.accounts import restore
 from tests.authority.enrolled import hushgrid
 from tests.support import eventually
 
@@ -85,6 +88,7 @@ def test_each_unit_of_each_machine_finds_its_config_and_every_server_has_its_sit
     assert not (grid / "machines/proofs-a/auditor-worker/auditor.key").exists()
 
 
+@pytest.mark.usefixtures("grow")
 def test_a_pilot_grows_by_the_same_file_and_nothing_moves(tmp_path):
     assert init(tmp_path, 3000, PILOT)[0] == 0
     grid, before = tmp_path / "grid", units_of(tmp_path / "grid")
@@ -130,6 +134,12 @@ def test_too_few_machines_are_named_with_what_they_lack(tmp_path):
         ([group("ops:7400", "coordinator cells"), PILOT[1]], "with no port"),
         ([*PILOT, group("../up", "cells")], "is not a machine's name"),
         ([*PILOT, group("ops", "cells")], "ops is listed twice"),
+        ([PILOT[0], group("OPS.", "auditor")], "OPS. is listed twice"),
+        ([group("[::1]", "coordinator cells"), group("[0:0::01]", "auditor")], "is listed twice"),
+        (
+            [group("127.0.0.1", "coordinator cells"), group("[::ffff:127.0.0.1]", "auditor")],
+            "is listed twice",
+        ),
         ([*PILOT, group("more", "coordinator")], "the role `ledger` takes 3 machines"),
         ([*PILOT, group("more", "broker")], "'broker'"),
         ([group("ops", "coordinator"), PILOT[1]], "no machine has the role `cells`"),
@@ -144,6 +154,92 @@ def test_a_bad_inventory_is_refused_with_its_cause_and_nothing_is_made(tmp_path,
 
 def test_an_address_beside_an_inventory_is_refused(tmp_path):
     assert "leave out --broker" in init(tmp_path, 100, PILOT, "--broker", "x:1")[1]
+
+
+@pytest.fixture
+def grow(tmp_path, monkeypatch):
+    """Runs `enroll inventory`, and calls none of the made-up machines."""
+    monkeypatch.setattr("hushgrid.authority.enquiry.Enquiry._with_each", lambda *_, **__: {})
+    return lambda *fleet: hushgrid("enroll", tmp_path / "grid", "inventory", written(tmp_path, *fleet))
+
+
+def workers_of(grid: Path, replica: int) -> list[str]:
+    return tomllib.loads((grid / f"nodes/auditor-{replica}/node.toml").read_text()).get("workers", [])
+
+
+def test_a_machine_changes_sides_only_once_it_runs_nothing_for_the_other_party(tmp_path, grow):
+    grid, south, spare = tmp_path / "grid", group("south", "cells"), group("spare", "workers", cores=1)
+    assert init(tmp_path, 10_000, [*PILOT, south, spare])[0] == 0
+    units = units_of(grid)
+    for changed in [group("SOUTH", "workers"), spare], [south, group("spare", "cells")]:
+        code, printed = grow(10_000, [*PILOT, *changed])
+        assert code == 2 and "must not run on a machine of the operator's" in printed
+    assert units_of(grid) == units
+    assert "spare works for auditor-0 no more" in grow(10_000, [*PILOT, south])[1]
+    assert workers_of(grid, 0) == [] and not [*grid.glob("machines/spare/*/*")]
+    assert grow(40_000, [*PILOT, south, group("spare", "cells")])[0] == 0
+
+
+def test_a_machine_that_is_spelled_anew_keeps_its_servers_and_their_ports(tmp_path, grow):
+    assert init(tmp_path, 3000, PILOT)[0] == 0
+    assert grow(20_000, [group("OPS.", "coordinator cells"), PILOT[1]])[0] == 0
+    pairs = Register.load(tmp_path / "grid/authority").directory.index.brokers
+    assert len({address.rpartition(":")[2] for pair in pairs for address in pair}) == 6
+    assert sorted(units_of(tmp_path / "grid")) == ["OPS.", "board"]
+
+
+@pytest.mark.parametrize("is_noted", [True, False], ids=["noted", "made by an earlier release"])
+@pytest.mark.parametrize("is_deleted", [False, True], ids=["kept", "deleted"])
+def test_growing_moves_no_worker_and_needs_no_folder_that_was_copied(tmp_path, grow, is_deleted, is_noted):
+    grid, centre = tmp_path / "grid", [group("ops", "coordinator cells"), group("b0 b1 b2", "auditor")]
+    small = group("s1 s2", "workers", cores=1)
+    assert init(tmp_path, 10_000, [*centre, group("l1 l2", "workers", cores=2), small])[0] == 0
+    before = units_of(grid)
+    assert workers_of(grid, 2) == ["s1:7320", "s2:7320"]
+    if not is_noted:
+        with opened(grid) as deployment:
+            deployment.register.servers.change_notes(workers=())
+            deployment.save()
+    for folder in ("nodes", "auditor-log") if is_deleted else ():
+        shutil.rmtree(grid / folder)
+    code, printed = grow(30_000, [*centre, group("l1 l2 l3", "workers", cores=2), small])
+    assert code == 0 and printed.count("has other workers") == 1
+    assert "workers = ['l1:7320', 'l1:7321', 'l3:7320', 'l3:7321']" in printed
+    assert ("from auditor-0's machine to auditor-worker on l3" in printed) == is_deleted
+    assert all(set(own) <= set(units_of(grid)[machine]) for machine, own in before.items())
+    shutil.copytree(grid / "machines", tmp_path / "copies")  # so no link dangles
+
+
+def test_a_later_coordinator_and_a_replica_that_is_made_anew_can_reach_their_etcds(tmp_path, grow):
+    grid = tmp_path / "grid"
+    assert init(tmp_path, 100, at_three_sites())[0] == 0
+    trusted = {
+        name: (grid / name / "client/ledger-authority.crt").read_text() for name in ("ledger", "auditor-log")
+    }
+    assert hushgrid("enroll", grid, "backup", "--out", tmp_path / "backup")[0] == 0
+    restore(grid, tmp_path / "backup")
+    assert hushgrid("enroll", grid, "coordinator", "--address", "more:7400", "--site", "a")[0] == 0
+    assert hushgrid("enroll", grid, "renew", "auditor-1", "--new-key")[0] == 0
+    for node, table, etcd in ("coordinator-3", "ledger", "ledger"), ("auditor-1", "log", "auditor-log"):
+        copy = shutil.move(grid / "nodes" / node, tmp_path / node)
+        name = tomllib.loads((copy / "node.toml").read_text())[table]["ca_file"]
+        assert (copy / name).read_text() == trusted[etcd]
+
+
+def test_every_units_user_can_enter_a_copy_of_a_machines_folder_whatever_the_umask(tmp_path):
+    before = os.umask(0o077)
+    try:
+        assert init(tmp_path, 100, PILOT)[0] == 0
+    finally:
+        os.umask(before)
+    assert {each.stat().st_mode & 0o777 for each in (tmp_path / "grid/machines").iterdir()} == {0o755}
+
+
+@pytest.mark.parametrize("unit", sorted(UNITS.glob("*.service")), ids=lambda path: path.stem)
+def test_each_unit_takes_over_what_root_has_put_in_its_folder(unit):
+    settings = dict(line.split("=", 1) for line in unit.read_text().splitlines() if "=" in line)
+    program, *_, owner, folder = settings["ExecStartPre"].split()
+    assert (program, owner, folder) == ("+-chown", f"{settings['User']}:", settings["WorkingDirectory"])
 
 
 @pytest.mark.processes(minutes=2)

@@ -555,3 +555,52 @@ def test_an_invitation_that_was_sent_gives_the_rating_of_the_newest_sheet(board,
     for name, kw in ("A", 18), ("B", 9):
         use(board.grid, sent[name])
         assert f"rated {kw} kW" in board.enroll(f"member {name}")
+
+
+def enter_unkept(board, monkeypatch, *sheet):
+    with monkeypatch.context() as too_large:
+        too_large.setattr("hushgrid.authority.account_rows.MOST_NOTED_BYTES", 10)
+        enter(board, *sheet)
+
+
+def test_an_old_sheet_that_is_given_again_does_not_undo_a_kw_that_was_brought_back(board, monkeypatch):
+    enter(board, "A,3,1\nB,3,2")
+    enter_unkept(board, monkeypatch, "A,3,1\nB,5,2")
+    enter(board, "A,9,1\nB,5,2")
+    restore(board.grid, board.backup)
+    board.enroll("recover")
+    enter(board, "A,3,1\nB,5,2", "--kw-from", "2026-01")
+    enter(board, "A,9,1\nB,5,2", "--kw-from", "2026-01", "--restored")
+    assert paid(board)[0] == {"A": 90, "B": 50}
+
+
+def test_sheets_that_are_given_again_in_a_later_month_pay_as_they_did(board, monkeypatch):
+    sheets = [("A,3,1\nB,3,2",), ("A,9,1", "--kw-from", "2026-03"), ("A,9,1\nB,5,2\nC,2,4",)]
+    enter(board, *sheets[0])
+    with clock_at(moment("2026-02-05", "UTC")):
+        for sheet in sheets[1:]:
+            enter_unkept(board, monkeypatch, *sheet)
+    owed = [paid(board, month)[0] for month in MONTHS]
+    assert [each["A"] + each["B"] + each["C"] for each in owed] == [80, 100, 160]
+    with clock_at(moment("2026-04-05", "UTC")):
+        restore(board.grid, board.backup)
+        board.enroll("recover")
+        for sheet, month in zip(sheets, ("2026-01", "2026-02", "2026-02"), strict=True):
+            enter(board, *sheet, "--as-of", month)
+        enter(board, *sheets[2], "--restored")
+        assert [paid(board, month)[0] for month in MONTHS] == owed
+
+
+def test_a_new_home_has_the_fuse_of_its_row_in_the_file_of_moves(board, tmp_path):
+    enter(board, "A,3,1")
+    board.enroll("member A --move-out")
+    (moves := tmp_path / "moves.csv").write_text("account,fuse\na,1x16\n")
+    use(board.grid, table(board.grid, "member", "--move-in", "--from", moves)["A"])
+    assert "rated 4 kW" in board.enroll("member A")
+
+
+@pytest.mark.parametrize("title", ["Main fuse", "MainFuse", "fuse_size", "Main breaker (A)", "Amps"])
+def test_a_column_that_only_looks_like_the_fuse_is_refused(board, tmp_path, title):
+    (sheet := tmp_path / "sheet.csv").write_text(f"account,enrolled_kw,Refuse day,{title}\nA,3,Monday,3x80\n")
+    code, printed = hushgrid("enroll", board.grid, "invite", "--from", sheet)
+    assert code == 2 and f"{title!r} looks like fuse" in printed

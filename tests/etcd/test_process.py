@@ -23,7 +23,7 @@ def test_a_missing_etcd_says_what_to_install(monkeypatch):
 
 
 @pytest.mark.processes
-@pytest.mark.parametrize("version", ["3.4.23", "3.4.37", "3.5.3", "3.5.16", "3.5.21", "3.6.0", "3.6.17"])
+@pytest.mark.parametrize("version", ["3.4.23", "3.4.37", "3.5.3", "3.5.16", "3.5.21"])
 def test_any_patch_of_the_known_series_will_do(program, version):
     program.write_text(f"#!/bin/sh\necho etcd Version: {version}")
     assert find_etcd() == str(program)
@@ -33,6 +33,7 @@ def test_any_patch_of_the_known_series_will_do(program, version):
 @pytest.mark.parametrize(
     ("script", "complaint"),
     [
+        ("#!/bin/sh\necho etcd Version: 3.6.17", "is etcd 3.6.17"),
         ("#!/bin/sh\necho etcd Version: 3.7.0", "is etcd 3.7.0"),
         ("#!/bin/sh\necho etcd Version: 3.5.0", "is etcd 3.5.0, which can lose writes"),
         ("#!/bin/sh\necho etcd Version: 3.5.0-rc.1", "is etcd 3.5.0-rc.1, which can lose writes"),

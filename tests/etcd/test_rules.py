@@ -85,35 +85,35 @@ def test_members_restart_for_a_revocation_one_at_a_time():
     assert turns(None, "serving", "serving") == [1]
 
 
-def resumes(me, other, third=None, is_overdue=True):
-    return rules.partner(me, [other, third], is_overdue) is other
+def resumes(me, other, third=None, without=2):
+    return rules.partner(me, [other, third], without) is other
 
 
-def test_two_members_with_whole_disks_go_on_while_the_third_is_down():
-    one, other = member(0, last=(4, 9), committed=8), member(1, last=(4, 9), committed=9)
+def test_two_members_go_on_without_the_third_only_by_an_override():
+    one, other = (member(number, last=(4, 9), members_since=(3, 2)) for number in (0, 1))
+    assert not resumes(one, other, without=None) and not resumes(one, other, without=1)
     assert resumes(one, other) and resumes(other, one)
-    assert resumes(replace(one, last=(4, 12), committed=9), other)  # it wrote on as its quorum went
-    assert not resumes(one, other, is_overdue=False)
-    assert not resumes(one, other, third=member(2, "starting"))
+    assert resumes(replace(one, last=(5, 12)), other)  # the other stopped first
+    assert resumes(one, other, third=member(2, "starting"))
 
 
-def test_but_not_if_either_may_lack_a_confirmed_write():
-    whole = member(0, last=(4, 9), committed=8)
+def test_and_not_if_either_disk_is_unfit_or_of_another_cluster():
+    whole = member(0, last=(4, 9), members_since=(0, 0))
     for doubtful in (
-        member(1, last=(4, 7), committed=6),
-        member(1, last=(3, 9), committed=8),
-        member(1, committed=0),
-        member(1, last=(4, 9), committed=8, damage="a flipped bit"),
+        member(1, last=(9, 11), members_since=(9, 11)),
+        member(1, last=(3, 9), members_since=(0, 0)),
+        member(1, members_since=(0, 0)),
+        member(1, last=(4, 9), members_since=(0, 0), damage="a flipped bit"),
         member(1, last=(4, 9)),
     ):
         assert not resumes(whole, doubtful) and not resumes(doubtful, whole)
-    assert not resumes(member(0, committed=0), member(1, committed=0))
+    assert not resumes(member(0, members_since=(0, 0)), member(1, members_since=(0, 0)))
 
 
 def test_a_member_follows_one_that_has_resumed_for_its_wait():
-    first = member(0, "running", last=(4, 9), committed=8, resumes_with="wait 1")
-    second = member(1, last=(4, 9), committed=8)
-    assert resumes(second, first, is_overdue=False)
+    first = member(0, "running", last=(4, 9), members_since=(3, 2), resumes_with="wait 1")
+    second = member(1, last=(4, 9), members_since=(3, 2))
+    assert resumes(second, first, without=None)
     assert not rules.deserted(first, [second, None], is_overdue=True)
     restarted = replace(second, wait="another")
     assert not resumes(restarted, first)

@@ -14,7 +14,7 @@ pytestmark = pytest.mark.processes
 
 
 def assert_refuses(cluster):
-    until = time.monotonic() + 14  # two members do without the third after 10 s, if they may
+    until = time.monotonic() + 14  # past the time at which a member that has no quorum stops its etcd
     with closing(open_reader(cluster.ledger)) as reader:
         while time.monotonic() < until:
             with pytest.raises(Unavailable):

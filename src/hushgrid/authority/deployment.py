@@ -23,11 +23,11 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from hushgrid.authority.enquiry import Enquiry, Held
-from hushgrid.authority.node_folders import NODES_FOLDER, NodeFolders
+from hushgrid.authority.node_folders import AUTHORITY_FOLDER, NODES_FOLDER, NodeFolders
 from hushgrid.authority.notes import Hold
 from hushgrid.authority.older_formats import OLD_REGISTER_FILE, read_register
 from hushgrid.authority.register import Register
-from hushgrid.authority.settings import Settings
+from hushgrid.authority.settings import Settings, read_settings
 from hushgrid.authority.storage import AUTHORITY_KEY_FILE, LOCK_WAIT_S, REGISTER_FILE
 from hushgrid.authority.unfinished import (
     UNFINISHED_FILE,
@@ -48,13 +48,12 @@ from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.units import Index
 from hushgrid.protocol.timeouts import CLOCK_SLACK_S
 from hushgrid.system.calendar import Calendar
-from hushgrid.system.config import load_table, write_table
+from hushgrid.system.config import write_table
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file
 from hushgrid.system.process import locked
 from hushgrid.transport.config import DIRECTORY_FILE
 
-_AUTHORITY_FOLDER = "authority"
 _SERVICE_FOLDER = "service"
 _SETTINGS_FILE = "settings.toml"
 
@@ -114,7 +113,7 @@ class Deployment:
 
     @property
     def authority_folder(self) -> Path:
-        return self.folder / _AUTHORITY_FOLDER
+        return self.folder / AUTHORITY_FOLDER
 
     @property
     def folders(self) -> NodeFolders:
@@ -427,7 +426,7 @@ def _check_replacement(pairs: tuple[tuple[str, ...], ...], pair: int, addresses:
 
 @contextlib.contextmanager
 def creating(folder: Path, register: Register, settings: Settings) -> Iterator[Deployment]:
-    deployment, authority = Deployment(folder, register, settings), folder / _AUTHORITY_FOLDER
+    deployment, authority = Deployment(folder, register, settings), folder / AUTHORITY_FOLDER
     _require_no_deployment(folder)
     yield deployment
     register.sign()
@@ -440,7 +439,7 @@ def creating(folder: Path, register: Register, settings: Settings) -> Iterator[D
 @contextlib.contextmanager
 def opened(folder: Path, *, to_migrate: bool = False) -> Iterator[Deployment]:
     """Waits until no other process has it. With `to_migrate`, it reads an earlier release's register too."""
-    authority = folder / _AUTHORITY_FOLDER
+    authority = folder / AUTHORITY_FOLDER
     _require_register(folder, to_migrate)
     with _writing(folder), locked(authority, LOCK_WAIT_S):
         is_migrated = (authority / REGISTER_FILE).exists()
@@ -448,15 +447,15 @@ def opened(folder: Path, *, to_migrate: bool = False) -> Iterator[Deployment]:
             Register.load(authority) if is_migrated else read_register(authority, folder / NODES_FOLDER)
         )
         with contextlib.closing(register.store):
-            yield Deployment(folder, register, load_table(authority / _SETTINGS_FILE, Settings))
+            yield Deployment(folder, register, read_settings(authority / _SETTINGS_FILE))
 
 
 def authority_folder(folder: Path) -> Path:
-    return folder / _AUTHORITY_FOLDER
+    return folder / AUTHORITY_FOLDER
 
 
 def _require_register(folder: Path, may_be_old: bool) -> None:
-    authority = folder / _AUTHORITY_FOLDER
+    authority = folder / AUTHORITY_FOLDER
     is_old = (authority / OLD_REGISTER_FILE).exists()
     if (authority / REGISTER_FILE).exists() or (is_old and may_be_old):
         return
@@ -475,7 +474,7 @@ def serving(folder: Path) -> Iterator[None]:
     """The lock that the enrolment service holds while it runs."""
     with contextlib.ExitStack() as stack:
         try:
-            stack.enter_context(locked(folder / _AUTHORITY_FOLDER / _SERVICE_FOLDER))
+            stack.enter_context(locked(folder / AUTHORITY_FOLDER / _SERVICE_FOLDER))
         except BadInput as error:
             raise BadInput("the enrolment service is running already") from error
         yield
@@ -490,7 +489,7 @@ def _require_no_deployment(folder: Path) -> None:
 
 
 def _part_of_deployment(folder: Path) -> Path | None:
-    authority = folder / _AUTHORITY_FOLDER
+    authority = folder / AUTHORITY_FOLDER
     files = (
         authority / REGISTER_FILE,
         authority / OLD_REGISTER_FILE,

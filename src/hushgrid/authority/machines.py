@@ -5,38 +5,60 @@ DIR/machines/HOST/units       the systemd units to enable there
 DIR/ledger/, DIR/auditor-log/ the members of each etcd, if `init` made them
 """
 
+import dataclasses
 import os
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 
 import tomli_w
 
 from hushgrid.authority.deployment import Deployment
-from hushgrid.authority.inventory import Inventory, Role
+from hushgrid.authority.inventory import Inventory, Role, host_of
 from hushgrid.authority.node_folders import NODES_FOLDER
+from hushgrid.authority.notes import IndexNotes
 from hushgrid.authority.placing import Servers, grown
 from hushgrid.fleet.authority import CERTIFICATE_DAYS
 from hushgrid.fleet.identity import AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE
-from hushgrid.fleet.names import Peer
+from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.ledger.location import LedgerConfig
+from hushgrid.services.auditor.config import AuditorConfig
+from hushgrid.system.addresses import parse_address
 from hushgrid.system.config import read_toml
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file
-from hushgrid.transport.config import CONFIG_FILE
+from hushgrid.transport.config import CONFIG_FILE, load_config
 
 MACHINES_FOLDER = "machines"
 _UNITS_FILE = "units"
+_WORKERS_FOLDER = "auditor-worker"
+_OPEN_TO_EVERY_UNIT = 0o755
+"""The copy gives a machine's folder's mode to the folder above all units. Each key has a mode of its own."""
 _WORKERS_FILES = CONFIG_FILE, KEY_FILE, CERTIFICATE_FILE, AUTHORITY_FILE
 
 
-def add_servers(deployment: Deployment, inventory: Inventory) -> Servers:
+class Placed(NamedTuple):
+    inventory: Inventory
+    """It knows which replica each machine was working for."""
+    before: Servers
+    after: Servers
+
+
+def add_servers(deployment: Deployment, inventory: Inventory) -> Placed:
     """Enrols the brokers and concentrators that are missing, and puts every server at its machine's site."""
-    inventory.check_the_parties()
     before, servers = _servers_of(deployment), deployment.register.servers
+    inventory.check_the_parties(before.by_kind())
     _check_the_centre(inventory, "coordinator", before.coordinators)
     _check_the_centre(inventory, "auditor", before.auditors)
+    replica_of = {host_of(address): replica for replica, own in enumerate(before.workers) for address in own}
+    inventory = dataclasses.replace(inventory, replica_of=replica_of)
+    inventory.check_the_workers()
     after = grown(before, inventory, servers.notes.cell_hosts)
+    if _were_placed_by_hand(before, inventory, servers.notes):
+        after = dataclasses.replace(after, workers=before.workers)
+    else:
+        servers.change_notes(workers=tuple(map(tuple, after.workers)))
     for pair in after.pairs[len(before.pairs) :]:
         deployment.place_brokers([*pair])
     added = [*map(deployment.add_concentrator, after.concentrators[len(before.concentrators) :])]
@@ -51,34 +73,45 @@ def add_servers(deployment: Deployment, inventory: Inventory) -> Servers:
     }
     names = (name for group in servers.groups() for name in group.servers)
     servers.place({name: inventory.machine_of(addresses.get(name, name)).site for name in names})
-    return after
+    return Placed(inventory, before, after)
 
 
-def write_machines(deployment: Deployment, servers: Servers) -> list[Peer]:
-    """Call it after `save`. Returns the replicas whose configs it has given other workers."""
+def write_machines(deployment: Deployment, placed: Placed) -> list[str]:
+    """Call it after `save`. Returns what the board must do for the replicas and their workers.
+
+    A server's own folder may have been deleted once it was copied. Its unit is still listed.
+    """
     root, units = deployment.folder / MACHINES_FOLDER, defaultdict[Path, list[str]](list)
-    for old in [*root.glob("*/*"), *root.glob("*/auditor-worker/*")]:
-        if old.is_symlink() or old.name == _UNITS_FILE:
-            old.unlink()
-    for kind, addresses in servers.by_kind().items():
+    listed = {unit for path in root.glob(f"*/{_UNITS_FILE}") for unit in path.read_text().split()}
+    links: dict[Path, Path] = {}
+    for kind, addresses in placed.after.by_kind().items():
         for number, address in enumerate(addresses if kind != "worker" else ()):
-            is_a_member = kind in ("ledger", "auditor-log")
+            is_a_member, unit = kind in ("ledger", "auditor-log"), f"hushgrid-{kind}@{number}"
             folder = Path(kind, f"member-{number}") if is_a_member else Path(NODES_FOLDER, f"{kind}-{number}")
-            if address and (deployment.folder / folder).exists():
-                machine = root / address.rpartition(":")[0]
-                link(machine / f"{kind}-{number}", deployment.folder / folder)
-                units[machine].append(f"hushgrid-{kind}@{number}")
-    changed = []
-    for replica, workers in zip(deployment.nodes("auditor"), servers.workers, strict=True):
-        folder = deployment.folders.of_node(replica)
-        changed += [replica] if workers and _list_workers(folder / CONFIG_FILE, [*workers]) else []
-        for host, _, port in (address.rpartition(":") for address in workers):
-            units[root / host].append(f"hushgrid-auditor-worker@{port}")
-            for name in _WORKERS_FILES:
-                link(root / host / "auditor-worker" / name, folder / name)
-    for machine, own in units.items():
-        replace_file(machine / _UNITS_FILE, "".join(f"{unit}\n" for unit in own).encode())
-    return changed
+            if address and (not is_a_member or unit in listed or (deployment.folder / folder).exists()):
+                machine = root / placed.inventory.machine_of(address).address
+                links[machine / f"{kind}-{number}"] = deployment.folder / folder
+                units[machine].append(unit)
+    for replica, machines in enumerate(placed.inventory.workers_machines()):
+        folder = deployment.folders.of_node(Peer("auditor", replica))
+        for each in machines:
+            machine = root / each.address
+            ports = (parse_address(it)[1] for it in placed.after.workers[replica] if host_of(it) == each.host)
+            units[machine] += (f"hushgrid-auditor-worker@{port}" for port in ports)
+            links |= {machine / _WORKERS_FOLDER / name: folder / name for name in _WORKERS_FILES}
+    for old in [*root.glob("*/*"), *root.glob(f"*/{_WORKERS_FOLDER}/*")]:
+        if old.is_symlink() or (old.name == _UNITS_FILE and old.parent not in units):
+            old.unlink()
+    for machine, names in units.items():
+        machine.mkdir(parents=True, exist_ok=True)
+        machine.chmod(_OPEN_TO_EVERY_UNIT)
+        replace_file(machine / _UNITS_FILE, "".join(f"{unit}\n" for unit in names).encode())
+    for path, target in links.items():
+        if target.exists():
+            link(path, target)
+    return [
+        line for replica in deployment.nodes("auditor") for line in _list_workers(deployment, placed, replica)
+    ]
 
 
 def link(path: Path, target: Path) -> None:
@@ -100,21 +133,64 @@ def _servers_of(deployment: Deployment) -> Servers:
         members(settings.auditor_etcd),
         servers.index.brokers,
         servers.addresses("concentrator"),
+        [_workers_of(deployment, replica) for replica in deployment.nodes("auditor")],
     )
 
 
+def _workers_of(deployment: Deployment, replica: Peer) -> Sequence[str]:
+    """Until an inventory has noted them, only the replica's config and the machines' folders know them."""
+    if replica.number < len(noted := deployment.register.servers.notes.workers):
+        return noted[replica.number]
+    if (config := deployment.folders.of_node(replica) / CONFIG_FILE).exists():
+        workers = load_config(config, AuditorConfig).workers
+        return workers if isinstance(workers, tuple) else ()
+    keys = (deployment.folder / MACHINES_FOLDER).glob(f"*/{_WORKERS_FOLDER}")
+    machines = sorted(
+        each.parent for each in keys if (each / KEY_FILE).resolve().parent == config.parent.resolve()
+    )
+    units = (
+        (each, unit)
+        for each in machines
+        for path in each.glob(_UNITS_FILE)
+        for unit in path.read_text().split()
+    )
+    return [f"{each.name}:{unit.partition('@')[2]}" for each, unit in units if "-worker@" in unit]
+
+
+def _were_placed_by_hand(before: Servers, inventory: Inventory, notes: IndexNotes) -> bool:
+    """An inventory that has never had to do with the workers leaves them as they are."""
+    is_concerned = any(it.host in inventory.replica_of or "workers" in it.roles for it in inventory.machines)
+    return any(before.workers) and not (notes.workers or is_concerned)
+
+
 def _check_the_centre(inventory: Inventory, role: Role, addresses: Sequence[str]) -> None:
-    enrolled = [address.rpartition(":")[0] for address in addresses]
-    if enrolled != [machine.address for machine in inventory.with_role(role)]:
+    enrolled = [*map(host_of, addresses)]
+    if enrolled != [machine.host for machine in inventory.with_role(role)]:
         raise BadInput(
             f"the inventory must give the role `{role}` to {', '.join(enrolled)}, in that order. "
             f"To change those, first use `hushgrid enroll DIR {role}` or `move`"
         )
 
 
-def _list_workers(config: Path, workers: list[str]) -> bool:
-    """Returns whether that changed the config."""
-    table = read_toml(config)
-    if is_news := table.get("workers") != workers:
-        replace_file(config, tomli_w.dumps(table | {"workers": workers}).encode())
-    return is_news
+def _list_workers(deployment: Deployment, placed: Placed, replica: Peer) -> Iterator[str]:
+    """Writes them into its config, and yields what is left to do."""
+    before, workers = placed.before.workers[replica.number], [*placed.after.workers[replica.number]]
+    folder, name = deployment.folders.of_node(replica), peer_name(replica)
+    if (workers or before) and (config := folder / CONFIG_FILE).exists():
+        others = {key: value for key, value in read_toml(config).items() if key != "workers"}
+        replace_file(config, tomli_w.dumps(others | ({"workers": workers} if workers else {})).encode())
+    if [*before] != workers:
+        change = f"Put this in its {CONFIG_FILE}" if workers else f"Delete `workers` from its {CONFIG_FILE}"
+        yield f"{name} has other workers. {change}, and restart it" + (
+            f": workers = {workers}" if workers else "."
+        )
+    had, has = {*map(host_of, before)}, {*map(host_of, workers)}
+    if lacking := [each for each in _WORKERS_FILES if not (folder / each).exists()]:
+        for host in sorted(has - had):
+            yield f"Copy {', '.join(lacking)} from {name}'s machine to {_WORKERS_FOLDER} on {host}."
+    for host in sorted(had - has - {host_of(placed.after.auditors[replica.number])}):
+        yield (
+            f"{host} works for {name} no more, but has its key. Stop its workers, and delete its folder "
+            f"{_WORKERS_FOLDER}. Before the board gives it up, run: hushgrid enroll {deployment.folder} "
+            f"renew {name} --new-key"
+        )

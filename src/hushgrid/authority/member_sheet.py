@@ -24,6 +24,9 @@ _MOST_CHARACTERS = 200
 _IF_MISTYPED = "If an earlier sheet named the wrong agent, take that back with `member --not-agent`"
 _IF_A_MEMBER = "If it is a member, first give it in a sheet of its own"
 _ROUNDED = re.compile(r"\d([.,]\d+E\+?|E\+)\d+", re.IGNORECASE)
+_ABOUT_A_FUSE = re.compile(
+    r"(?<!re)(?<!con)(?<!dif)fus(e|ing)|breaker|(?<![a-z])amp(s|eres?|erage)(?![a-z])", re.IGNORECASE
+)
 _FORMULAS_ERROR = re.compile(r"#\D+|#\w+/0!|Err:\d+")
 _TOTAL = re.compile(
     r"\b((grand|sub)[ -]?)?(total[set]?|totaal|sum(m?[ae])?|somme|gesamt(summe|ergebnis)?)\b:?", re.IGNORECASE
@@ -59,7 +62,7 @@ class Entered(NamedTuple):
 
 
 def read_sheet(path: Path) -> Sheet:
-    table = read_csv(path, ("account", "enrolled_kw"), ("name", "bus", "agent", "fuse", "rating_kw"))
+    table = _read(path, ("account", "enrolled_kw"), ("name", "bus", "agent"))
     refuse_other_powers(table)
     accounts, powers = _accounts_in(table), table.numbers("enrolled_kw").tolist()
     not_given = [None] * len(accounts)
@@ -92,12 +95,30 @@ def read_accounts(path: Path) -> list[str]:
     return _accounts_in(read_csv(path, ("account",)))
 
 
-def enter(register: Register, sheet: Sheet, month: str | None) -> Entered:
+def read_ratings(path: Path) -> dict[str, float]:
+    """Returns by account the rating of each row that gives one."""
+    table = _read(path, ("account",), ())
+    return {name: kw for name, kw in zip(_accounts_in(table), _ratings_in(table), strict=True) if kw}
+
+
+def _read(path: Path, required: tuple[str, ...], optional: tuple[str, ...]) -> CsvTable:
+    """Reads the columns of ratings too. One that only looks like `fuse` would leave homes misrated."""
+    table = read_csv(path, required, (*optional, "fuse", "rating_kw"))
+    is_rated = "fuse" in table.cells or all(table.cells.get("rating_kw", [""]))
+    for title, _ in () if is_rated else table.other_columns:
+        if _ABOUT_A_FUSE.search(title):
+            raise BadInput(f"{path}: column {title!r} looks like fuse: give it that name, or rename it")
+    return table
+
+
+def enter(register: Register, sheet: Sheet, month: str | None, as_of: str | None = None) -> Entered:
     """Every row's kW counts from that `month` on. With none, those that are new count from this month.
 
-    No figure for a later month is lost by that.
+    No figure for a later month is lost by that. After a restore, `as_of` stands for this month.
     """
     accounts, calendar, now = Accounts(register), register.servers.charter.calendar, time.time()
+    if as_of:
+        now = min(now, sum(calendar.month(as_of)) / 2)
     start = Figure(month, 0.0) if month else Figure(calendar.month_of(now), 0.0, now)
     known = accounts.known(row.account for row in sheet.rows)
     refuse_totals(sheet, known)
@@ -131,7 +152,7 @@ def _updated(account: Account, row: Row, start: Figure, calendar: Calendar, whol
     if start.entered_at is not None:
         given.add(account.kw_in(start.month, calendar))
     if key_of(account.account) in whole:
-        given.update(each.kw for each in account.enrolled_kw if start.entered_at or each.month == start.month)
+        given.update(each.kw for each in account.enrolled_kw)
     if start.entered_at is not None and kw not in given:
         kw = _meant_for(start.month, kw, account, calendar)
     added = () if kw in given else (start._replace(kw=kw),)

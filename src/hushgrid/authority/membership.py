@@ -104,8 +104,8 @@ def what_accounts_lack(deployment: Deployment) -> str | None:
     return (
         f"the accounts lack changes that were made from {deployment.calendar.spelled(lost_from)} on, if "
         "any were. Restore a newer backup, or give those spreadsheets to `invite --from` again, in order: "
-        "each change of kW with its --kw-from, and the last with --restored. If there were none, give the "
-        "present one with that"
+        "each as you did then, with --as-of if that was in an earlier month, and the last with --restored. "
+        "If there were none, give the present one with that"
     )
 
 

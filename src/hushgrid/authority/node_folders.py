@@ -14,7 +14,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from hushgrid.authority.members import Table
 from hushgrid.authority.register import Register
-from hushgrid.authority.settings import Settings
+from hushgrid.authority.settings import OWN_ETCD_AUTHORITY, SQLITE_LEDGER, Settings
 from hushgrid.authority.unfinished import Certified, Writes
 from hushgrid.fleet.authority import signed_at
 from hushgrid.fleet.broker_access import BrokerAccess
@@ -23,7 +23,7 @@ from hushgrid.fleet.directory.files import write_directory
 from hushgrid.fleet.identity import CERTIFICATE_FILE, public_key
 from hushgrid.fleet.key_files import write_auditor_key, write_keys
 from hushgrid.fleet.ledger_access import LEDGER_KEY_FILE, write_clients_file, write_ledger_key
-from hushgrid.fleet.names import Peer, parse_peer, peer_name
+from hushgrid.fleet.names import Peer, Role, parse_peer, peer_name
 from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.concentrator.config import ConcentratorConfig
 from hushgrid.services.coordinator.config import CoordinatorConfig
@@ -32,7 +32,10 @@ from hushgrid.system.files import replace_file
 from hushgrid.system.forks import map_in_forks
 from hushgrid.transport.config import CONFIG_FILE, DIRECTORY_FILE, NodeConfig, write_config
 
+AUTHORITY_FOLDER = "authority"
 NODES_FOLDER = "nodes"
+ETCD_FOLDERS: dict[Role, str] = {"coordinator": "ledger", "auditor": "auditor-log"}
+"""Those that `init` makes from an inventory, by the role of their clients."""
 _AGENTS_FILE = "agents.csv"
 _MOST_SYNCED_ONE_BY_ONE = 100  # folders
 
@@ -59,6 +62,22 @@ class NodeFolders:
         for role in self.settings.roles_with_etcd_keys:
             write_clients_file(self.folder, self.register.authority, self.register.servers.charter, role)
 
+    def write_etcd_authority(self, peer: Peer) -> None:
+        """Gives a node the certificate of an etcd that `init` has made.
+
+        The authority keeps a copy, since the etcd's own folders may be deleted, and are in no backup.
+        """
+        if self.settings.etcds.get(peer.role, SQLITE_LEDGER).ca_file != OWN_ETCD_AUTHORITY:
+            return
+        name = ETCD_FOLDERS[peer.role]
+        kept = self.folder / AUTHORITY_FOLDER / f"{name}-etcd.crt"
+        made = self.folder / name / "client" / OWN_ETCD_AUTHORITY
+        given = (self.folder / NODES_FOLDER).glob(f"{peer.role}-*/{OWN_ETCD_AUTHORITY}")
+        if source := next(filter(Path.exists, (kept, made, *given)), None):
+            for path in (kept, self.of_node(peer) / OWN_ETCD_AUTHORITY):
+                if not path.exists():
+                    replace_file(path, source.read_bytes())
+
     def write_whole_directory(self, folder: Path) -> None:
         folder.mkdir(parents=True, exist_ok=True)
         register = self.register
@@ -83,6 +102,7 @@ class NodeFolders:
         access, hosts = BrokerAccess(register.authority), {peer for peer in touched if peer.role == "host"}
         for peer in sorted({*touched - hosts, *servers}):
             self.write_whole_directory(self.of_node(peer))
+            self.write_etcd_authority(peer)
             for each in certified.get(peer, ()):
                 self._write_keys(each, access, 0, durable=True)
                 self._write_config(peer, renews=False, durable=True)

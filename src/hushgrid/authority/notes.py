@@ -76,6 +76,8 @@ class IndexNotes(msgspec.Struct, frozen=True, array_like=True):
     """Those from before the last change of zone, whose ends the present zone does not give."""
     keys_in_order: dict[str, tuple[bytes, ...]] = {}
     """By coordinator and replica. An empty one holds the place of a key that a restore may have lost."""
+    workers: tuple[tuple[str, ...], ...] = ()
+    """By replica: the addresses that the last inventory gave its workers."""
 
 
 class CellNotes(msgspec.Struct, frozen=True, array_like=True):

@@ -7,12 +7,12 @@ the machine that has the fewest for its cores.
 import math
 from collections import Counter
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import chain, count
 
 from hushgrid.authority import sites
 from hushgrid.authority.cells import LARGEST_CELL
-from hushgrid.authority.inventory import Inventory, Machine
+from hushgrid.authority.inventory import Inventory, Machine, host_of
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.errors import BadInput
 
@@ -62,7 +62,7 @@ class Servers:
 class _Ports:
     def __init__(self, taken: Servers) -> None:
         self._taken = {
-            (address.rpartition(":")[0], parse_address(address)[1] + next_one)
+            (host_of(address), parse_address(address)[1] + next_one)
             for kind, addresses in taken.by_kind().items()
             for address in filter(None, addresses)
             for next_one in range(_PORTS.get(kind, 1))
@@ -71,7 +71,7 @@ class _Ports:
     def take(self, machine: Machine, kind: str) -> str:
         """Returns an address with the first ports that are free, from those usual for the kind."""
         for port in count(_FIRST_PORTS[kind]):
-            wanted = {(machine.address, port + next_one) for next_one in range(_PORTS.get(kind, 1))}
+            wanted = {(machine.host, port + next_one) for next_one in range(_PORTS.get(kind, 1))}
             if self._taken.isdisjoint(wanted):
                 break
         self._taken |= wanted
@@ -91,22 +91,22 @@ def the_centre(inventory: Inventory) -> Servers:
 
 def grown(servers: Servers, inventory: Inventory, cell_hosts: int) -> Servers:
     """Adds the brokers and concentrators that the fleet lacks, and lists the workers. It moves nothing."""
-    cell_sites, ports = inventory.sites_of("cells"), _Ports(servers)
+    cell_sites, ports = inventory.sites_of("cells"), _Ports(replace(servers, workers=()))
     if not cell_sites:
         raise BadInput("no machine has the role `cells`, which runs the brokers")
     cells = round(inventory.homes / cell_hosts) if inventory.homes > LARGEST_CELL * cell_hosts else 0
 
     def place(kind: str, number: int, placed: Sequence[str], partner: str = "") -> str:
-        loads = Counter(address.rpartition(":")[0] for address in placed)
+        loads = Counter(map(host_of, filter(None, placed)))
         among = inventory.with_role("cells", cell_sites[number % len(cell_sites)])
-        machine = min(among, key=lambda it: (it.address == partner, (loads[it.address] + 1) / it.cores))
+        machine = min(among, key=lambda it: (it.host == partner, (loads[it.host] + 1) / it.cores))
         return ports.take(machine, kind)
 
     pairs, concentrators = [*servers.pairs], [*servers.concentrators]
     while len(pairs) < 1 + math.ceil(cells / _CELLS_A_BROKER / _PAIR):
         number, loaded = sum(map(len, pairs)), [*chain(*pairs[1:])]  # the first pair has only cell 0
         first = place("broker", number, loaded)
-        pairs.append((first, place("broker", number + 1, [*loaded, first], first.rpartition(":")[0])))
+        pairs.append((first, place("broker", number + 1, [*loaded, first], host_of(first))))
     most_brokers_a_site = math.ceil(_PAIR * (len(pairs) - 1) / len(cell_sites))
     while cells and sum(map(bool, concentrators)) < _CELLS_A_BROKER * most_brokers_a_site * len(cell_sites):
         concentrators.append(place("concentrator", len(concentrators), concentrators))

@@ -11,12 +11,15 @@ from hushgrid.fleet.names import Role
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.market.timetable import Timetable
 from hushgrid.services.coordinator.config import GridConfig
+from hushgrid.system.config import load_table
 from hushgrid.system.errors import BadInput
 
 GENERATOR_RATING_KW = 10_000.0
 SQLITE_LEDGER = LedgerConfig(path=Path("data", "ledger.db"))
 SQLITE_LOG = LedgerConfig(path=Path("data", "log.db"))
-_ETCD_FILES = Path("ledger-authority.crt"), None, None
+OWN_ETCD_AUTHORITY = Path("ledger-authority.crt")
+"""As a `ca_file`, it is in each node's own folder."""
+_ETCD_FILES = OWN_ETCD_AUTHORITY, None, None
 
 
 class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -74,6 +77,19 @@ class Settings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         if role not in self.roles_with_etcd_keys:
             return store
         return msgspec.structs.replace(store, cert_file=Path(LEDGER_KEY_FILE), key_file=Path(LEDGER_KEY_FILE))
+
+
+def read_settings(path: Path) -> Settings:
+    """Reading puts a relative `ca_file` in the authority's folder. If it is not there, it is a node's own."""
+
+    def as_meant(etcd: LedgerConfig | None) -> LedgerConfig | None:
+        file = etcd.ca_file if etcd else None
+        if etcd and file and file.match(f"{path.parent.name}/{OWN_ETCD_AUTHORITY}") and not file.exists():
+            return msgspec.structs.replace(etcd, ca_file=OWN_ETCD_AUTHORITY)
+        return etcd
+
+    read = load_table(path, Settings)
+    return msgspec.structs.replace(read, etcd=as_meant(read.etcd), auditor_etcd=as_meant(read.auditor_etcd))
 
 
 def place_of(etcd: LedgerConfig | None) -> LedgerPlace:

@@ -1,26 +1,21 @@
 """The part of `hushgrid init` that takes its servers from an inventory."""
 
 import argparse
-import shutil
 from collections.abc import Sequence
-from pathlib import Path
 from typing import NamedTuple
 
 from hushgrid.authority.deployment import Deployment
 from hushgrid.authority.inventory import Inventory
-from hushgrid.authority.machines import MACHINES_FOLDER, link, write_machines
-from hushgrid.authority.placing import Servers, the_centre
+from hushgrid.authority.machines import MACHINES_FOLDER, Placed, link, write_machines
+from hushgrid.authority.node_folders import ETCD_FOLDERS
+from hushgrid.authority.placing import the_centre
+from hushgrid.authority.settings import OWN_ETCD_AUTHORITY
 from hushgrid.cli.etcd_options import AUDITOR_ETCD, LEDGER_ETCD
 from hushgrid.cli.inventory import verdict
 from hushgrid.cli.ledger import make_members
 from hushgrid.fleet.ledger_access import CLIENTS_FILES
-from hushgrid.fleet.names import Role
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.system.errors import BadInput
-
-_ETCD_AUTHORITY = Path("ledger-authority.crt")
-_ETCD_FOLDERS: dict[Role, str] = {"coordinator": "ledger", "auditor": "auditor-log"}
-"""By the role of its clients."""
 
 
 class Centre(NamedTuple):
@@ -44,7 +39,7 @@ def centre_of(inventory: Inventory, arguments: argparse.Namespace) -> Centre:
     servers = the_centre(inventory)
     if arguments.ledger == "etcd" and not servers.ledger:
         raise BadInput("--ledger etcd needs three machines with the role `ledger`")
-    for folder in (arguments.folder / name for name in _ETCD_FOLDERS.values()):
+    for folder in (arguments.folder / name for name in ETCD_FOLDERS.values()):
         if folder.exists():
             raise BadInput(f"{folder} exists already: choose a new folder")
     return Centre(
@@ -52,20 +47,17 @@ def centre_of(inventory: Inventory, arguments: argparse.Namespace) -> Centre:
     )
 
 
-def lay_out(deployment: Deployment, inventory: Inventory, servers: Servers) -> list[str]:
+def lay_out(deployment: Deployment, placed: Placed) -> list[str]:
     """Writes the folders of each etcd's members, and of each machine. Returns what to do with them."""
-    for role, name in _ETCD_FOLDERS.items():
-        if addresses := servers.by_kind()[name]:
-            made = make_members(deployment.folder / name, addresses)
-            for file in made.member_files:
+    for role, name in ETCD_FOLDERS.items():
+        if addresses := placed.after.by_kind()[name]:
+            for file in make_members(deployment.folder / name, addresses).member_files:
                 link(file.with_name(CLIENTS_FILES[role]), deployment.folder / CLIENTS_FILES[role])
             for peer in deployment.nodes(role):
-                shutil.copy(
-                    made.client_file.with_name(_ETCD_AUTHORITY.name), deployment.folders.of_node(peer)
-                )
-    write_machines(deployment, servers)
+                deployment.folders.write_etcd_authority(peer)
+    write_machines(deployment, placed)
     return [
-        *verdict(inventory),
+        *verdict(placed.inventory),
         f"Copy:       rsync -rLp {deployment.folder / MACHINES_FOLDER}/HOST/ HOST:/var/lib/hushgrid/",
         "Start:      systemctl enable --now $(cat /var/lib/hushgrid/units)    # on each, within a day",
     ]
@@ -73,4 +65,4 @@ def lay_out(deployment: Deployment, inventory: Inventory, servers: Servers) -> l
 
 def _etcd(members: Sequence[str]) -> LedgerConfig | None:
     endpoints = tuple(f"https://{address}" for address in members)
-    return LedgerConfig("etcd", endpoints=endpoints, ca_file=_ETCD_AUTHORITY) if members else None
+    return LedgerConfig("etcd", endpoints=endpoints, ca_file=OWN_ETCD_AUTHORITY) if members else None

@@ -128,10 +128,8 @@ def main(arguments: argparse.Namespace) -> int:
         if settings.grid is None and not arguments.island:
             raise BadInput(_NO_CONNECTION)
         deployment.certify(dict.fromkeys(nodes), CERTIFICATE_DAYS)
-        servers = add_servers(deployment, inventory) if inventory else None
-    to_start = (
-        lay_out(deployment, inventory, servers) if inventory and servers else _starts(deployment, nodes)
-    )
+        placed = add_servers(deployment, inventory) if inventory else None
+    to_start = lay_out(deployment, placed) if placed else _starts(deployment, nodes)
     first_gate = datetime.fromtimestamp(settings.timetable.first_gate_at, UTC)
     print(f"Created {arguments.folder}. Its first gate closes at {first_gate:%Y-%m-%d %H:%M:%S} UTC.")
     print(f"Days and months go by {calendar.zone}. For another: hushgrid enroll {arguments.folder} zone ZONE")

@@ -44,6 +44,7 @@ from hushgrid.system.errors import BadInput
 from hushgrid.system.files import new_file
 from hushgrid.system.logs import log_to_stderr
 from hushgrid.transport.config import load_config
+from hushgrid_etcd import override
 from hushgrid_etcd.config import Address, MemberConfig
 from hushgrid_etcd.provision import Provisioned, provision
 from hushgrid_etcd.supervisor import Supervisor
@@ -84,12 +85,20 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     command = action("restore", _restore, "add the records that a ledger lacks; never overwrites any")
     command.add_argument("source", type=Path, help=_SOURCE)
     command.add_argument("--into", type=Path, required=True, help="a config (.toml), or a SQLite ledger")
-    command = action("override", _override, "make a leader that waits for witnesses go on without them")
-    command.add_argument("config", type=Path, help="the auditor's config, on its machine")
-    command.add_argument(
+    command = action(
+        "override", _override, "end a leader's wait for witnesses, or two members' for the third"
+    )
+    command.add_argument("config", type=Path, help="the auditor's config, or a member.toml, on its machine")
+    which = command.add_mutually_exclusive_group(required=True)
+    which.add_argument(
+        "--without-member",
+        type=int,
+        metavar="N",
+        help="the etcd member that is lost. Give it only if neither other member's disk is a copy",
+    )
+    which.add_argument(
         "--give-up-from",
         type=int,
-        required=True,
         metavar="INTERVAL",
         help="the ledger's next interval. Any record that it or a later one has had is given up for good",
     )
@@ -196,6 +205,10 @@ def _move_log(arguments: argparse.Namespace) -> None:
 
 
 def _override(arguments: argparse.Namespace) -> None:
+    if (lost := arguments.without_member) is not None:
+        override.give(load_table(arguments.config, MemberConfig), lost)
+        print(f"The members have a quorum. Until member {lost} is back, each restart needs this again.")
+        return
     first = arguments.give_up_from
     leader = give_override(_auditor_at(arguments.config), first)
     print(f"Coordinator {leader} will go on from interval {first}. A leader that starts later will not.")

@@ -147,7 +147,7 @@ def _known_as(host: str) -> x509.GeneralName:
     try:
         return x509.IPAddress(ipaddress.ip_address(host))
     except ValueError:
-        return x509.DNSName(host)
+        return x509.DNSName(host.rstrip("."))
 
 
 def certificate_builder(

@@ -56,9 +56,7 @@ def write_servers(parent: Path, access: BrokerAccess, servers: Sequence[Server],
         folder.mkdir(parents=True, exist_ok=True)
         key = Ed25519PrivateKey.generate()
         host, _ = parse_address(own.address)
-        certificate = access.authority.issue_to_service(
-            server_name(number), key.public_key(), host.rstrip(".")
-        )
+        certificate = access.authority.issue_to_service(server_name(number), key.public_key(), host)
         write_key(folder / _KEY_FILE, key_pem(key))
         replace_file(folder / _CERTIFICATE_FILE, certificate_pem(certificate))
         replace_file(folder / BROKER_AUTHORITY_FILE, certificate_pem(access.authority.certificate))

@@ -65,6 +65,8 @@ class _RenewedContext(ssl.SSLContext):
         if self.watch.changed():
             with suppress(BadInput):  # if they are half copied, they will change again
                 self.current = _read_context(*self.files)
+        if name := options.get("server_hostname"):
+            options["server_hostname"] = name.rstrip(".")  # TLS allows no final dot
         return self.current.wrap_socket(*arguments, **options)
 
 

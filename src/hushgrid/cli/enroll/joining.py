@@ -24,6 +24,9 @@ def add_invite_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--kw-from", type=parse_month, metavar="MONTH", help="when a changed kW begins (default: this month)"
     )
+    parser.add_argument(
+        "--as-of", type=parse_month, metavar="MONTH", help="after a restore: when this sheet was first given"
+    )
     # Gains: `settle` pays again after a recovery that lost changes (nothing to measure). Off so that a sheet
     # of a few rows does not pass for all of them. Turn it on with the last. See journal/design/restoring.md.
     parser.add_argument(
@@ -46,8 +49,10 @@ def invite(arguments: argparse.Namespace) -> None:
     if arguments.sheet:
         members.invite_from(arguments)
         return
-    if arguments.kw_from or arguments.restored:
-        raise BadInput("--kw-from and --restored are for the members in a spreadsheet, so give --from too")
+    if arguments.kw_from or arguments.as_of or arguments.restored:
+        raise BadInput(
+            "--kw-from, --as-of and --restored are for members in a spreadsheet, so give --from too"
+        )
     if not 1 <= arguments.count <= _MOST_AT_ONCE:
         raise BadInput(f"--count must be from 1 to {_MOST_AT_ONCE:,}")
     expires_at = expiry(arguments.days)

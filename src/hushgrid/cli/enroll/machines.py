@@ -7,24 +7,20 @@ from hushgrid.authority.deployment import Deployment
 from hushgrid.authority.inventory import read_inventory
 from hushgrid.authority.machines import MACHINES_FOLDER, add_servers, write_machines
 from hushgrid.cli.inventory import verdict
-from hushgrid.fleet.names import peer_name
-from hushgrid.transport.config import CONFIG_FILE
 
 
 def grow(deployment: Deployment, arguments: argparse.Namespace) -> str:
     inventory, servers = read_inventory(arguments.file), deployment.register.servers
     pairs, concentrators = len(servers.index.brokers), len(deployment.nodes("concentrator"))
-    arguments.servers = add_servers(deployment, inventory)
+    arguments.placed = add_servers(deployment, inventory)
     added = (
         f"Added {len(servers.index.brokers) - pairs} pairs of brokers, "
         f"and {len(deployment.nodes('concentrator')) - concentrators} concentrators."
     )
-    return "\n".join([added, *verdict(inventory)])
+    return "\n".join([added, *verdict(arguments.placed.inventory)])
 
 
 def write_folders(deployment: Deployment, arguments: argparse.Namespace) -> Iterator[str]:
-    for replica in write_machines(deployment, arguments.servers):
-        config = deployment.folders.of_node(replica) / CONFIG_FILE
-        yield f"{peer_name(replica)} has other workers. Give it the `workers` of {config}, and restart it."
+    yield from write_machines(deployment, arguments.placed)
     folder = deployment.folder / MACHINES_FOLDER
     yield f"Copy what is new in {folder} to each machine, and enable its new units. See docs/inventory.md."

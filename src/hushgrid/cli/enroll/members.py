@@ -14,7 +14,7 @@ from hushgrid.authority import membership
 from hushgrid.authority.accounts import Accounts, Member, key_of
 from hushgrid.authority.deployment import Deployment, opened
 from hushgrid.authority.hosts import Home
-from hushgrid.authority.member_sheet import enter, read_accounts, read_sheet
+from hushgrid.authority.member_sheet import enter, read_accounts, read_ratings, read_sheet
 from hushgrid.authority.register import Register
 from hushgrid.cli.enroll import overview, witnesses
 from hushgrid.cli.enroll.values import add_invitation_arguments, expiry
@@ -46,7 +46,7 @@ def invite_from(arguments: argparse.Namespace) -> None:
     expires_at, sheet = expiry(arguments.days), read_sheet(arguments.sheet)
     with opened(arguments.folder) as deployment:
         register = deployment.register
-        entered = enter(register, sheet, arguments.kw_from)
+        entered = enter(register, sheet, arguments.kw_from, arguments.as_of)
         members = Accounts(register).members(entered.accounts)
         rows = [row for row, member in enumerate(members) if membership.is_yet_to_join(member)]
         invited = [members[row] for row in rows]
@@ -128,7 +128,12 @@ def _invite(arguments: argparse.Namespace) -> None:
             membership.check_have_own_box(deployment, members)
         else:
             membership.check_have_no_home(members)
-        invitations = membership.invite(deployment, members, expires_at, [arguments.rating_kw] * len(members))
+        rated = read_ratings(arguments.sheet) if arguments.sheet and arguments.move_in else {}
+        rows_kw = {
+            account: rated[name] for name, account in Accounts(deployment.register).known(rated).items()
+        }
+        ratings_kw = [rows_kw.get(each.account, arguments.rating_kw) for each in members]
+        invitations = membership.invite(deployment, members, expires_at, ratings_kw)
         _save(deployment)
     pairs = zip(members, invitations, strict=True)
     _print(
