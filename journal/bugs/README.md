@@ -705,6 +705,16 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [CN14](CN14-relief-locks-an-island.md) | after a relief, one shortage locked an island for a day | fixed |
 | [CN12](CN12-pause-waits-in-an-outage.md) | in an outage, a pause waited for the next gate | fixed |
 | [CN15](CN15-late-currents-stop-the-car.md) | currents that came just after the power stopped the car | fixed |
+| [KN2](KN2-two-members-started-on-a-copy.md) | two etcd members started on a copy, and lost confirmed entries | fixed |
+| [PR4](PR4-an-inventory-gave-the-operator-the-auditors-key.md) | an inventory gave the operator the auditor's key | fixed |
+| [RP11](RP11-one-machine-in-two-spellings.md) | one machine in two spellings served both parties | fixed |
+| [OP7](OP7-later-steps-broke-an-inventorys-folders.md) | later steps gave an inventory's machines folders that did not work | fixed |
+| [RP8](RP8-the-copy-command-locked-every-unit-out.md) | the printed copy command locked every unit out | fixed |
+| [RP9](RP9-roots-files-stopped-a-unit.md) | a restore or a copy by root stopped a unit | fixed |
+| [RP7](RP7-a-ledger-name-with-a-final-dot.md) | ledger members whose names end in a dot never started | fixed |
+| [RP10](RP10-a-fuse-under-another-title.md) | a column of fuses under another title was ignored | fixed |
+| [TT1](TT1-replayed-sheets-lost-a-kw.md) | sheets that were given again after a restore lost a confirmed kW | fixed |
+| [TT3](TT3-move-in-ignored-the-fuse.md) | `--move-in` ignored the fuse in its file | fixed |
 
 ## Suspected, and tried without harm
 
