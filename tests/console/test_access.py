@@ -151,7 +151,9 @@ def test_an_access_token_ends_with_its_time_or_its_client(site: Site, monkeypatc
     client = keyring.client("the-openadr", site.secrets["openadr"])
     secrets = [keyring.grant(client) for _ in range(20)]
     assert keyring.holder(secrets[-1]).role == "openadr"
-    assert keyring.holder(secrets[0]) is None, "a client's access tokens are limited in number"
+    assert keyring.holder(secrets[0]) == client, "later ones don't end it"
+    assert keyring.holder(f"9{secrets[0]}") is keyring.holder("é.") is None
+    assert access.Keyring(site.http.tokens).holder(secrets[0]) is None
     assert keyring.client("the-openadr", secrets[-1]) is None, "one must not buy the next"
     monkeypatch.setattr(access, "GRANT_S", 0)
     assert keyring.holder(keyring.grant(client)) is None

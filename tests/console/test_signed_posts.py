@@ -18,6 +18,7 @@ from hushgrid.ledger.signer import Signed, Signer
 from hushgrid.ledger.stored_posts import Stored
 from hushgrid.market.controls import Order, Posted, Reading, Span
 from hushgrid.market.posts import Post
+from hushgrid.market.shaping import Nomination, Planned
 from hushgrid.market.timetable import Timetable
 from hushgrid.transport.config import write_config
 from hushgrid.transport.membership import KEPT_FILE
@@ -137,6 +138,15 @@ def test_a_revoked_coordinators_posts_are_void_until_they_are_made_again(sites):
     assert (price(leader), alarms(leader)) == (60, {})
     post_price(stolen, 900)  # it does not know, or does not care
     assert (price(leader), list(alarms(leader))) == (60, ["posts_revoked"])
+
+
+def test_a_void_plan_that_was_nominated_is_named_as_both(sites):
+    leader, stolen = sites
+    both = Post(nominations=(Nomination(1, 7, 5.0),), plan=(Planned(1, 7, 5.0),))
+    stolen.store().posts.add(lambda _: both)
+    give_directory(folder(leader), serial(stolen))
+    leader.store().posts.keep()
+    assert leader.store().posts.add(lambda _: Post(plan=both.plan)).revoked == {"nominations": 1}
 
 
 def test_a_console_that_knows_its_key_is_revoked_confirms_nothing(sites):

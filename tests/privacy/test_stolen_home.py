@@ -13,7 +13,7 @@ from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.device.setpoints_copy import SetpointsCopy
 from tests.authority.enrolled import Enrolled
-from tests.privacy.support import HomeRead, still_open
+from tests.privacy.support import HomeRead
 
 DAY_S, JOINED_AT = 86_400, 1.8e9
 _ZERO = np.zeros(1, np.int32)
@@ -26,9 +26,7 @@ def copier(grid):
     return SetpointsCopy(context, grid.membership("host-0"), Timetable(DAY_S, JOINED_AT))
 
 
-@pytest.mark.parametrize(
-    "has_joined", [True, pytest.param(False, marks=still_open("only `join` makes a daily secret"))]
-)
+@pytest.mark.parametrize("has_joined", [True, False])
 def test_a_stolen_key_opens_no_copy_from_before_yesterday(tmp_path, has_joined):
     grid = Enrolled(tmp_path, 1)
     if has_joined:

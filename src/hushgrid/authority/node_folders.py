@@ -4,6 +4,7 @@ A node's config is written once, so that edits to it survive.
 """
 
 import os
+import time
 from collections import defaultdict
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -19,6 +20,7 @@ from hushgrid.authority.unfinished import Certified, Writes
 from hushgrid.fleet.authority import signed_at
 from hushgrid.fleet.broker_access import BrokerAccess
 from hushgrid.fleet.broker_servers import Server, server_name, write_servers
+from hushgrid.fleet.daily_secret import DailySecret
 from hushgrid.fleet.directory.files import write_directory
 from hushgrid.fleet.identity import CERTIFICATE_FILE, public_key
 from hushgrid.fleet.key_files import write_auditor_key, write_keys
@@ -139,7 +141,9 @@ class NodeFolders:
                 replace_file(path, bundles[cell], durable=durable)
             for each in certified.get(peer, ()):
                 self._write_keys(each, access, len(agents), durable)
-                self._write_config(peer, cells[cell].was_invited(peer.number), durable)
+                self._write_config(peer, was_invited := cells[cell].was_invited(peer.number), durable)
+                if not was_invited:  # `join` makes its own
+                    DailySecret(folder).begin(time.time(), durable)
 
         map_in_forks(write_host, [(cell, host) for cell, own in by_cell.items() for host in own])
         if not durable:

@@ -7,10 +7,11 @@
 - Access tokens issued to OpenADR clients live in memory, expire, and die with the secret that bought them.
 """
 
+import hmac
+import secrets
 import time
-from collections import Counter, deque
+from collections import Counter
 from functools import partial
-from typing import NamedTuple
 
 from starlette.exceptions import HTTPException
 from starlette.requests import Request
@@ -19,13 +20,12 @@ from starlette.types import ASGIApp, Message, Receive, Scope, Send
 
 from hushgrid.console.connections import identify
 from hushgrid.console.replies import refusal
-from hushgrid.console.settings import HttpConfig, Role, Token, find_token, mint_token, split_listen
+from hushgrid.console.settings import HttpConfig, Role, Token, find_token, split_listen
 from hushgrid.console.sign_in import sign_in_page
 
 OPEN_PATHS = ("/healthz", "/openadr3/auth/server", "/openadr3/auth/token")
 PAGE_HEADER = "X-Hushgrid-Page"
 GRANT_S = 3600
-_GRANTS_A_CLIENT = 8
 _COOKIE_S = 30 * 86400
 _PEOPLE: tuple[Role, ...] = ("operator", "viewer")
 _ANYONE_READS = "/api/events", "/api/nominations", "/api/plan", "/api/reliefs"
@@ -54,21 +54,16 @@ _ROLES_BY_PREFIX: dict[str, tuple[Role, ...]] = {
 }
 
 
-class _Grant(NamedTuple):
-    access: Token
-    expires_at: float
-
-
 class Keyring:
     def __init__(self, tokens: tuple[Token, ...]) -> None:
         self.tokens = tokens
         """Replaced whole when the config changes."""
         self.refused: Counter[int] = Counter()
         """Requests, by HTTP status."""
-        self._grants: dict[Token, deque[_Grant]] = {}
+        self._key, self._started_at = secrets.token_bytes(32), time.monotonic()
 
     def holder(self, secret: str) -> Token | None:
-        return find_token(self.tokens, secret) or find_token(self._access_tokens(), secret)
+        return find_token(self.tokens, secret) or self._granted(secret)
 
     def client(self, client_id: str, client_secret: str) -> Token | None:
         """The OpenADR client with these credentials."""
@@ -79,17 +74,21 @@ class Keyring:
         return client
 
     def grant(self, client: Token) -> str:
-        """A new access token."""
-        secret, access = mint_token(client.name, "openadr")
-        self._grants = {token: self._grants[token] for token in self.tokens if token in self._grants}
-        grants = self._grants.setdefault(client, deque(maxlen=_GRANTS_A_CLIENT))
-        grants.append(_Grant(access, time.monotonic() + GRANT_S))
-        return secret
+        """Returns a new access token. It proves its own client and expiry, so none is stored."""
+        expiry = int(time.monotonic() - self._started_at) + GRANT_S
+        return self._access_token(client, f"{expiry}-{secrets.token_hex(4)}")
 
-    def _access_tokens(self) -> list[Token]:
-        now = time.monotonic()
-        grants = (grant for client in self.tokens for grant in self._grants.get(client, ()))
-        return [grant.access for grant in grants if now < grant.expires_at]
+    def _access_token(self, client: Token, claim: str) -> str:
+        proof = hmac.digest(self._key, f"{client.sha256} {claim}".encode(errors="replace"), "sha256")
+        return f"{claim}.{proof.hex()}"
+
+    def _granted(self, secret: str) -> Token | None:
+        """Returns the client of an access token that is still good."""
+        claim, given = secret.partition(".")[0], secret.encode(errors="replace")
+        for client in (token for token in self.tokens if token.role == "openadr"):
+            if hmac.compare_digest(self._access_token(client, claim).encode(errors="replace"), given):
+                return client if time.monotonic() - self._started_at < int(claim.partition("-")[0]) else None
+        return None
 
 
 def roles_for(path: str, method: str) -> tuple[Role, ...]:

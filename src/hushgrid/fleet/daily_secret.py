@@ -29,11 +29,11 @@ class DailySecret:
         except (OSError, struct.error):
             self._day, self._secret = 0, b""
 
-    def begin(self, now: float) -> None:
+    def begin(self, now: float, durable: bool = True) -> None:
         """Makes the first, unless there is one. Raises `OSError`."""
         if not self._secret:
             self._day, self._secret = _yesterday(now), os.urandom(32)
-            self._save()
+            self._save(durable)
 
     def at(self, now: float) -> list[bytes]:
         """Returns today's and yesterday's, and forgets any earlier one. A node without the file has none."""
@@ -48,8 +48,8 @@ class DailySecret:
                 log.warning("%s can't be renewed, so it still opens old copies: %s", self._path, error)
         return [next_secret(self._secret), self._secret]
 
-    def _save(self) -> None:
-        replace_file(self._path, _STORED.pack(self._day, self._secret), private=True)
+    def _save(self, durable: bool = True) -> None:
+        replace_file(self._path, _STORED.pack(self._day, self._secret), durable=durable, private=True)
 
 
 def _yesterday(now: float) -> int:

@@ -181,7 +181,7 @@ class Posts:
         return Stored(
             posts,
             was_damaged=stored.was_damaged and post.kind == "reading",
-            revoked={kind: signer for kind, signer in stored.revoked.items() if kind != post.kind},
+            revoked={kind: signer for kind, signer in stored.revoked.items() if kind not in post.kinds},
             restored=None if post.prices else stored.restored,
         )
 

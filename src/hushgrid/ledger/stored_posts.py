@@ -100,7 +100,7 @@ def missed(
     would_stand = (each for each in standing((*believed, *others))[1] if each in others) if others else ()
     next_gate = (timetable.interval_at(now) or 0) + 1
     posts = ((post_in(each), each.coordinator) for each in would_stand)
-    return {post.kind: coordinator for post, coordinator in posts if post.reaches(next_gate)}
+    return {kind: signer for post, signer in posts if post.reaches(next_gate) for kind in sorted(post.kinds)}
 
 
 def is_unsigned(data: bytes) -> bool:

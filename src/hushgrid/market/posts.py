@@ -39,6 +39,11 @@ class Post(msgspec.Struct, frozen=True, omit_defaults=True):
             return "plans" if self.plan else "nominations"
         return "prices" if self.prices else "controls" if self.order else "reading"
 
+    @property
+    def kinds(self) -> set[Kind]:
+        """A plan that is also nominated is of both kinds."""
+        return {self.kind, "nominations"} if self.nominations else {self.kind}
+
     def reaches(self, interval: int) -> bool:
         """Whether it could set anything of that interval, or of a later one."""
         is_pending = self.order is not None and (self.last_interval is None or self.last_interval >= interval)

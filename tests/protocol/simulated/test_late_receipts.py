@@ -56,7 +56,7 @@ def paid_for(cluster):
     play_until(cluster, INTERVALS * PERIOD_S)
     records, (agent,) = cluster.ledger.records, cluster.setup.fleet.agents_of(HOME.number).tolist()
     assert records[1].event and agent in records[2].not_acted
-    member, at = Member(None, (Home(agent, HOME.number, True),), 0, False), records[1].gate_closed_at
+    member, at = Member(None, (Home(agent, HOME.number, True, 0, 0),), 0, False), records[1].gate_closed_at
     return attendance([member], [records], Month(at, math.nextafter(at, math.inf))).delivered.tolist() == [1]
 
 
@@ -152,4 +152,34 @@ def test_a_host_that_dies_before_its_save_is_paid_if_it_acted(monkeypatch, tmp_p
     monkeypatch.setattr(injection, "Host", host)
     cluster = in_an_event()
     cut_off, cluster.on_moment = cluster.on_moment, kill
+    assert paid_for(cluster) == (dies == "after acting")
+
+
+@pytest.mark.parametrize("dies", ["after acting", "before acting"])
+def test_so_is_one_that_dies_again_after_a_hold_has_replaced_its_note_and_its_file(
+    monkeypatch, tmp_path, dies
+):
+    def own_acts():
+        return [act.setpoints for act in cluster.acts if act.host == HOME.number] if killed else []
+
+    def host(world, number, *rest, **more):
+        last_told = LastTold(tmp_path / "note", lambda: next(reversed(own_acts()), None))
+        return Host(world, number, *rest, last_told=last_told if number == HOME.number else None, **more)
+
+    def kill(peer, moment):
+        if (peer, moment, cluster.interval) == (HOME, dies, 2) and not killed:
+            killed.append(peer)
+            cluster.network.cut(
+                [path for other in cluster.nodes for path in ((HOME, other), (other, HOME))], 2.2 * PERIOD_S
+            )
+            cluster.kill(HOME, 1.0)
+
+    killed = []
+    monkeypatch.setattr(injection, "Host", host)
+    cluster = in_an_event()
+    cluster.on_moment = kill
+    cluster.network.run_until(lambda: own_acts() and own_acts()[-1].interval == 2, INTERVALS * PERIOD_S)
+    play_until(cluster, cluster.network.now + 1)
+    assert own_acts()[-1].hash is None
+    cluster.kill(HOME, 1.0)
     assert paid_for(cluster) == (dies == "after acting")

@@ -98,6 +98,7 @@ class Store:
         self._entries.journal.prepare()  # again, since setting an entry aside uses up its drafts
         journal, told = steering.from_the_journal(memory, noted), self._last_told.recall()
         self.state = steering.start(journal, told, generators, timetable, self._senses, self._rules)
+        self._save_an_act(self.state.memory.settled)
         if isinstance(self.state, Silent) and self.state.memory.settled:
             log.info("the journal may be an old copy, so devices are told nothing until that is settled")
         return Recovered(head, passes, acted_through, is_silent=isinstance(self.state, Silent))
@@ -153,6 +154,12 @@ class Store:
         saved = self._saved_setpoints(judged.record.interval)
         return judged.followers(saved, self._membership.fleet.agent_numbers) if saved else known
 
+    def _claims(self, memory: Memory) -> Index:
+        """Returns who followed the newest record. If that came after a hold, only the journal may know."""
+        if memory.head is None or len(memory.followed) or not memory.head.event:
+            return memory.followed
+        return self._followed(self._judge(memory.head), NOBODY)
+
     def _owed_by_the_journal(self, head: Record) -> Owed:
         """Goes through the records of peak events again, and through any after those that may credit them."""
         owed: Owed = {}
@@ -170,7 +177,7 @@ class Store:
     def follow(self, job: FollowRecord, is_last_queued: bool) -> None:
         record, memory = job.record, self.state.memory
         self._membership.holds_records = True
-        named = named_wrongly(memory.head, record, memory.followed) if memory.head else {}
+        named = named_wrongly(memory.head, record, self._claims(memory)) if memory.head else {}
         self._owed = still_owed({**self._owed, **named}, record)
         with self._entries.put_off(not is_last_queued and not job.is_for_devices):
             self._save_what_was_not_taken()
@@ -275,6 +282,15 @@ class Store:
             self._missed.append(not setpoints.were_followed.any())
             self.missed = sum(self._missed)
         self._entries.save("setpoints", setpoints.interval, setpoints.to_bytes())
+
+    def _save_an_act(self, told: Setpoints | None) -> None:
+        """Saves an act that only the note or the equipment shows, since a hold will replace those."""
+        head = self.state.memory.head
+        if not (told and told.hash and told.were_followed.any() and head and head.events):
+            return
+        if self._saved_bids(told.interval) and not self._saved_setpoints(told.interval):
+            with reporting_a_full_disk():
+                self._entries.save_now("setpoints", told.interval, told.to_bytes())
 
     def _save_hold(self, memory: Memory) -> None:
         """Saves the newest hold, with the hash of the record that it came after.
