@@ -678,6 +678,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [KN53](KN53-hosts-with-no-daily-key.md) | a stolen key read all past setpoints of a host that had not joined by invitation | fixed |
 | [KN26](KN26-a-second-death-loses-a-credit.md) | a home that died twice lost the credit for an interval in which it had acted | fixed |
 | [TD9](TD9-a-ninth-access-token.md) | an OpenADR client's ninth access token ended its first | fixed |
+| [KN12](KN12-a-split-event-counts-twice.md) | a supplier's split gave a month one event too many | fixed |
 | [N1026](N1026-a-switch-with-an-old-leader.md) | a switch of protocol was signed while the leader could not speak it | fixed |
 | [N1051](N1051-a-revoked-coordinator-that-was-down.md) | a revoked coordinator that was down got stale records signed | fixed |
 | [N1300](N1300-a-ven-beside-an-older-auditor.md) | a coordinator with a VEN got no record from an auditor of 0.3.0 | fixed |

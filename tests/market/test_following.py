@@ -8,7 +8,7 @@ import msgspec
 import pytest
 
 from hushgrid.market.connection import Terms
-from hushgrid.market.controls import REFUSED, Controls, Order, Posted
+from hushgrid.market.controls import REFUSED, Controls, Order, Posted, rules_under
 from hushgrid.market.event_rules import EventRules
 from hushgrid.market.events import Call, Programme, event_at, to_come
 from hushgrid.market.following import follow
@@ -53,7 +53,7 @@ class Market:
 
     def commit(self) -> None:
         after = self.posted.controls_after(self.controls, TERMS, self.interval, self.rules)
-        assert self.rules.allows(self.events, after.events, self.interval)
+        assert rules_under(self.rules, self.controls).allows(self.events, after.events, self.interval)
         self.controls = msgspec.msgpack.decode(msgspec.msgpack.encode(after), type=Controls)
         self.posted, self.interval = Posted(), self.interval + 1
 
@@ -253,3 +253,22 @@ def test_the_operator_can_call_what_is_left_of_a_suppliers_event_that_had_begun(
     assert market.lists(2.5, theirs) == [] and market.refused
     assert market.orders(call=Call(3 * HOUR, 5 * HOUR, 100, 500))
     assert market.lists(3.25, theirs) == [(3, 5, 100)] and not market.refused
+
+
+def test_the_parts_of_a_split_event_count_as_one_until_a_part_outgrows_the_whole():
+    market, parts = Market(events_a_month=2), (ask("peak", 2, 1), ask("peak", 4, 1))
+    market.lists(0, ask("peak", 2, 3))
+    assert market.lists(1, *parts) == [(2, 3, 100), (4, 5, 100)]
+    assert market.lists(2, *parts, ask("second", 9, 1))[-1] == (9, 10, 100) and not market.refused
+    market.lists(3, *parts, ask("second", 9, 1), ask("third", 12, 1))
+    assert "2 a month" in market.refused["third"]
+    market.lists(4.5, ask("peak", 4, 3), ask("second", 9, 1))
+    assert "2 a month" in market.refused["peak"]
+
+
+def test_events_that_were_called_together_count_singly():
+    market = Market(events_a_month=2)
+    market.lists(0, ask("first", 2, 2), ask("second", 5, 1))
+    market.lists(1, ask("first", 3, 1), ask("second", 5, 1))
+    market.lists(2, ask("first", 3, 1), ask("second", 5, 1), ask("third", 12, 1))
+    assert market.refused.keys() == {"third"} and not market.controls.splits

@@ -23,7 +23,7 @@ from hushgrid.market import reliefs
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.connection import GridBid, Terms, coarse_kw, next_bid
 from hushgrid.market.event_rules import MOST_LISTED, NO_EVENTS, EventRules, Events
-from hushgrid.market.events import Call, Event, Shed, terms_under
+from hushgrid.market.events import Call, Event, Shed, Split, splits_after, terms_under
 from hushgrid.market.following import Gate, Step, described, follow, ordered
 from hushgrid.market.outages import Outage
 from hushgrid.market.price_marks import PriceMark, PricePosts
@@ -36,6 +36,8 @@ from hushgrid.market.units import Limits
 Kind = Literal["prices", "controls", "reading", "nominations", "plans"]
 
 Sheds = Annotated[tuple[Shed, ...], msgspec.Meta(max_length=MOST_LISTED)]
+
+Splits = Annotated[tuple[Split, ...], msgspec.Meta(max_length=MOST_LISTED)]
 
 MOST_CHANGES = 100
 """Between two gates."""
@@ -77,6 +79,7 @@ class Controls(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
     outages: tuple[Outage, ...] = ()
     sheds: Sheds = ()
     reliefs: Reliefs = ()
+    splits: Splits = ()
 
     @property
     def number(self) -> int:
@@ -404,7 +407,11 @@ class Posted(msgspec.Struct, frozen=True):
         """Returns those of that interval's record, which follows the one that has `recorded`."""
         due = [(first, order) for first, order in self.starts(recorded, interval) if first == interval]
         forced = [(interval, order) for order in _forced(recorded, interval, rules)]
-        return _applied(forced[: MOST_CHANGES - len(due)] + due, recorded, configured, rules)[0]
+        controls = _applied(forced[: MOST_CHANGES - len(due)] + due, recorded, configured, rules)[0]
+        if controls is None or recorded is None or controls is recorded:
+            return controls
+        splits = splits_after(recorded.splits, recorded.events, controls.events)
+        return msgspec.structs.replace(controls, splits=splits)
 
     def controls_to_come(
         self, recorded: Controls | None, configured: Terms | None, interval: int, rules: EventRules
@@ -500,7 +507,9 @@ def _applied(
     changes: tuple[Change, ...] = ()
     for interval, order in starts:
         gate = _moved(gate, interval, controls)
-        controls = order.applied_to(controls, configured, gate)
+        controls = msgspec.structs.replace(
+            order.applied_to(controls, configured, gate), splits=gate.rules.splits
+        )
         changes += controls.changes
         if order.event is not None:
             gate = gate._replace(base=_step_of(controls))
@@ -508,8 +517,14 @@ def _applied(
 
 
 def _moved(gate: Gate, interval: int, controls: Controls | None) -> Gate:
-    rules = reliefs.counting(gate.rules, controls.reliefs if controls else ())
-    return gate.moved_to(interval, _step_of(controls))._replace(rules=rules)
+    return gate.moved_to(interval, _step_of(controls))._replace(rules=rules_under(gate.rules, controls))
+
+
+def rules_under(rules: EventRules, controls: Controls | None) -> EventRules:
+    """Returns rules that count a month's events as those controls have them."""
+    if controls is None:
+        return rules
+    return reliefs.counting(rules, controls.reliefs)._replace(splits=controls.splits)
 
 
 def _step_of(controls: Controls | None) -> Step:

@@ -7,8 +7,8 @@ two lists, and `allows` the second if those same functions give it.
 2. A month, in the board's zone, has only so many. One that is cancelled still counts if a forecast may
    have had it, or the operator could shape the forecast at will by calling and cancelling.
 3. Its cap and its guard can always change, since neither is in the forecast.
-4. Any of its intervals to come can be given up, even if that leaves the month with an event too many. Only
-   a running event can get further hours, and not in such a month, or one event could go on for ever.
+4. Any of its intervals to come can be given up, and the parts that are left count as one. Only a running
+   event can get further hours. A part that outgrows the whole counts by itself, or it could go on for ever.
 """
 
 import math
@@ -16,7 +16,7 @@ from collections.abc import Mapping, Sequence
 from itertools import pairwise
 from typing import NamedTuple
 
-from hushgrid.market.events import Call, Event, Programme, to_come
+from hushgrid.market.events import Call, Event, Programme, Split, to_come
 from hushgrid.market.outlook import DAY, HOUR
 from hushgrid.market.price_lists import first_interval_priced
 from hushgrid.market.timetable import NOMINAL_PERIOD_S, Timetable
@@ -41,6 +41,8 @@ class EventRules(NamedTuple):
     """The first interval of each relief of a substation, which counts as an event of its month."""
     barred: Mapping[int, str] = {}
     """The substations that can't be relieved under the directory in force, each with the reason."""
+    splits: tuple[Split, ...] = ()
+    """Those of the record before."""
 
     @property
     def period_s(self) -> float:
@@ -68,8 +70,12 @@ class EventRules(NamedTuple):
     def count_in_month_of(self, events: Events, interval: int) -> int:
         month, before = self.month_of(interval), self.programme.used_before if self.programme else None
         in_earlier_chains = before[1] if before and before[0] == month else 0
-        firsts = (*(event.first for event in events), *self.reliefs)
-        return in_earlier_chains + sum(self.month_of(first) == month for first in firsts)
+        own = [event for event in events if self.month_of(event.first) == month]
+        wholes = {
+            next((split for split in self.splits if split.covers(event)), place)
+            for place, event in enumerate(own)
+        }
+        return in_earlier_chains + len(wholes) + sum(self.month_of(first) == month for first in self.reliefs)
 
     def check_month(self, others: Events, first: int) -> None:
         """Rule 2."""

@@ -8,7 +8,7 @@ An hour is 12 intervals here, as in the outlook.
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -97,6 +97,30 @@ class Event(NamedTuple):
         """Returns whether an outlook that is signed with that interval's record may have its premium."""
         hour_began = interval - interval % HOUR
         return self.called_in <= hour_began and self.first < hour_began + _OUTLOOK_LAG + DAY
+
+
+class Split(NamedTuple):
+    """The hours that an event had when it was split. Its parts count as one event of their month."""
+
+    first: int
+    end: int
+    called_in: int
+
+    def covers(self, event: Event) -> bool:
+        return self.called_in == event.called_in and self.first <= event.first and event.end <= self.end
+
+
+def splits_after(
+    splits: Iterable[Split], before: Sequence[Event], after: Sequence[Event]
+) -> tuple[Split, ...]:
+    """Returns the splits that a record may list, given those of the record before and the events of both."""
+    known, found = {(event.first, event.called_in) for event in before}, [*splits]
+    new = [event for event in after if (event.first, event.called_in) not in known]
+    for event in (each for each in before if each.cancelled_in is None):
+        own = Split(event.first, event.end, event.called_in)
+        if any(map(own.covers, new)) and not any(each.covers(event) for each in found):
+            found.append(own)
+    return tuple(each for each in found if sum(map(each.covers, after)) > 1)
 
 
 _WholeKw = Annotated[int, msgspec.Meta(ge=0, le=int(MAX_AGENT_KW))]

@@ -6,13 +6,16 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from hushgrid.ledger.export import from_jsonl, jsonl_lines
+from hushgrid.market import controls
 from hushgrid.market.bids import Row
 from hushgrid.market.connection import Terms
 from hushgrid.market.controls import Order, Posted
 from hushgrid.market.device_names import OPTED_OUT
 from hushgrid.market.event_rules import EventRules
-from hushgrid.market.events import Call, Programme
+from hushgrid.market.events import Call, Programme, Split
 from hushgrid.market.outlook import HOUR, NO_DAYS
+from hushgrid.market.requests import Listing, Request
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.auditor.log import Begun
 from hushgrid.protocol.auditor.warnings import Lookout
@@ -25,6 +28,7 @@ from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.cluster import make_fleet
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.protocol.simulated import support
+from tests.protocol.simulated.grid import order
 from tests.protocol.support import play_until
 
 PROGRAMME = Programme(400.0, events_a_month=1, most_hours=1)
@@ -123,3 +127,21 @@ def test_a_home_that_marked_its_bid_for_an_event_that_is_then_cancelled_is_not_n
     cluster.kill(cluster.hosts[0], down_s=1)
     cluster.network.run_until(lambda: cluster.interval == HOUR + 5, 3600)
     assert [len(record.not_acted) for record in cluster.ledger.records[HOUR:]] == [0] * 5
+
+
+@pytest.mark.parametrize("is_split", [True, False])
+def test_the_auditor_counts_two_events_as_one_only_if_it_saw_the_split(cluster, monkeypatch, is_split):
+    def post_list(*hours: tuple[int, int]) -> None:
+        requests = tuple(Request(first * HOUR, end * HOUR, str(first > 5), 15.0) for first, end in hours)
+        order(cluster, listing=Listing(requests, 25.0))
+        goal = len(cluster.ledger.records) + 1
+        cluster.network.run_until(lambda: len(cluster.ledger.records) >= goal, cluster.network.now + 90)
+
+    object.__setattr__(cluster.setup.fleet, "programme", Programme(400.0, events_a_month=2))
+    post_list(*([(2, 5)] if is_split else [(2, 3), (4, 5)]))
+    if not is_split:
+        monkeypatch.setattr(controls, "splits_after", lambda *_: (Split(2 * HOUR, 5 * HOUR, 0),))
+    post_list((2, 3), (4, 5))
+    post_list((2, 3), (4, 5), (9, 10))
+    assert [len(each.events) for each in cluster.ledger.records] == ([1, 2, 3] if is_split else [2])
+    assert [*from_jsonl(jsonl_lines(cluster.ledger.records))] == cluster.ledger.records

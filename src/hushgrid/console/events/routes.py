@@ -21,11 +21,10 @@ from hushgrid.console.events.outcome import EventOutcome, outcome_of
 from hushgrid.console.plan.planner import shed_of
 from hushgrid.console.replies import refusals
 from hushgrid.console.views import View
-from hushgrid.market.controls import Order, Posted
+from hushgrid.market.controls import Order, Posted, rules_under
 from hushgrid.market.event_rules import Events
 from hushgrid.market.events import MOST_HOURS, Call, Event, Shed, to_come
 from hushgrid.market.outlook import DAY, HOUR
-from hushgrid.market.reliefs import counting
 from hushgrid.market.units import MAX_AGENT_KW
 
 Kilowatts = Annotated[Number, Field(ge=0, le=MAX_AGENT_KW)]
@@ -186,9 +185,7 @@ def _list(board: Board, events: Events) -> EventList:
     rules = board.event_rules
     programme = rules.programme
     controls = controls_to_come(board, board.posted, board.records.recent.head)
-    used = counting(rules, controls.reliefs if controls else ()).count_in_month_of(
-        _listed(board), board.records.recent.end
-    )
+    used = rules_under(rules, controls).count_in_month_of(_listed(board), board.records.recent.end)
     return EventList(
         programme=EventProgramme.model_validate(programme, from_attributes=True) if programme else None,
         left_this_month=max(0, programme.events_a_month - used) if programme else 0,

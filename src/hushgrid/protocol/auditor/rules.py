@@ -36,7 +36,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.market import reliefs
 from hushgrid.market.connection import curve_kw
 from hushgrid.market.event_rules import EventRules, Events
-from hushgrid.market.events import premiums
+from hushgrid.market.events import premiums, splits_after
 from hushgrid.market.fixed_search import is_fixed_search
 from hushgrid.market.outlook import (
     DayAhead,
@@ -400,7 +400,10 @@ def check_events(record: Record, last: Record | None, fleet: Fleet, timetable: T
     """Rule 6. An event changes the forecast, so the operator may call only what the board has allowed."""
     events, listed = (last.events, last.reliefs) if last else ((), ())
     rules = EventRules(fleet.programme, timetable, fleet.calendar, barred=fleet.barred_substations)
-    rules = reliefs.counting(rules, record.reliefs)
+    splits, claimed = (each.controls.splits if each and each.controls else () for each in (last, record))
+    if not set(claimed) <= set(splits_after(splits, events, record.events)):
+        raise Refused("outside_the_programme")
+    rules = reliefs.counting(rules, record.reliefs)._replace(splits=splits)
     may_relieve = reliefs.allows(listed, record.reliefs, record.interval, rules, events)
     if not (may_relieve and rules.allows(events, record.events, record.interval)):
         raise Refused("outside_the_programme")
