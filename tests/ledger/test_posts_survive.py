@@ -5,7 +5,6 @@ import random
 import shutil
 import time
 from contextlib import closing, suppress
-from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -13,6 +12,7 @@ from msgspec.structs import replace
 
 from hushgrid.console.board import Board
 from hushgrid.console.controls import current_posts
+from hushgrid.console.records import Recent
 from hushgrid.ledger.location import LedgerConfig, LedgerFile
 from hushgrid.ledger.notices import open_notices
 from hushgrid.ledger.posts import Posts
@@ -63,11 +63,10 @@ def test_a_coordinator_with_an_empty_disk_clears_nothing_until_the_auditor_has_g
 
 def test_a_console_on_an_empty_disk_reads_back_the_auditors_prices(site):
     site.lose_disk(COORDINATOR)
-    posts = site.store().posts
-    board = SimpleNamespace(posts=posts, posted=posts.read(), current=lambda: None)
-    board.poll_auditor = lambda: Board.poll_auditor(board)
-    assert board.posted.wholesale_price(5) is None
-    assert asyncio.run(current_posts(board)).wholesale_price(5) == 300
+    with closing(Board(site.config(COORDINATOR))) as board:
+        board.current = lambda: Recent(error=None)
+        assert board.posts.read().wholesale_price(5) is None
+        assert asyncio.run(current_posts(board)).wholesale_price(5) == 300
 
 
 def test_a_backup_from_before_a_change_of_key_brings_them_back_by_itself(site):
