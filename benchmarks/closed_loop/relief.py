@@ -19,6 +19,7 @@ from benchmarks.closed_loop.week.play import LIMITS, clear
 from hushgrid.market.bids import Bids
 from hushgrid.market.controls import AtGate, Posted, Reading, Span
 from hushgrid.market.outlook import HOUR
+from hushgrid.market.past import RECORDS
 from hushgrid.market.reliefs import Relief
 from hushgrid.market.relieving import relieved
 
@@ -31,6 +32,7 @@ class Loop:
 
     def __init__(self, zone: Zone, limit_kw: float) -> None:
         first = zone.interval + DELAY
+        self._earlier: list[Relief] = []
         self.zone, self.relief = (
             zone.copy(),
             Relief(1, seasons.HOMES, first, first + LASTS, limit_kw, PREMIUM),
@@ -41,7 +43,8 @@ class Loop:
         if zone.interval in self.relief.fixed:
             everyone = zone.bids.agent >= 0
             zone.bids = relieved(zone.bids, everyone, self.relief, last_price, zone.told, LIMITS)
-        self.relief = self.relief.steered(zone.interval, zone.loads_kw[-1])
+        earlier, self._earlier = self._earlier, [*self._earlier, self.relief][1 - RECORDS :]
+        self.relief = self.relief.steered(zone.interval, zone.loads_kw[-1], earlier)
 
 
 def errors_of(loop: Loop) -> Errors:

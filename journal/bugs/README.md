@@ -15,6 +15,8 @@ They also list some faults that have no file here.
 | [P9](P9-chosen-crowd.md) | an altered operator reads a home by choosing the crowd | partly fixed |
 | [P10](P10-other-prices.md) | an altered operator taught one home other prices | partly fixed |
 | [P11](P11-second-set.md) | an altered operator reads a home from a second set, again and again | partly fixed |
+| [KN85](KN85-a-relief-stays-under-its-limit.md) | a relief holds its substation further under its limit than it must | open |
+| [SC23](SC23-a-relief-ended-at-the-last-moment.md) | a relief that is ended just before its start still runs for one interval | open |
 | [P13](P13-alternate-intervals.md) | an altered operator reads a home by leaving it out of alternate intervals | open |
 | [P14](P14-kept-from-setpoints.md) | a home that is kept from its setpoints stands out | open |
 | [B9](B9-operator-and-auditor.md) | the operator and the auditor together can read any home | open |
@@ -446,6 +448,19 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [RP3](RP3-a-schedules-export-is-dropped.md) | a schedule's column of export was dropped | fixed |
 | [SC10](SC10-a-files-ends-are-ignored.md) | a file's own ends were ignored | fixed |
 | [SC11](SC11-hours-dropped-when-clocks-change.md) | hours of a schedule were dropped when clocks change | fixed |
+| [PG1](PG1-unmetered-periods-count-as-kept.md) | periods that were not metered counted as kept | fixed |
+| [SC1](SC1-a-step-after-stale-intervals.md) | after stale intervals the ramp limit made a step | fixed |
+| [SC12](SC12-a-period-forgets-what-it-owes.md) | an amended period forgot what it owed at the next post | fixed |
+| [SC13](SC13-shifted-quarter-hours.md) | a chain's first day had shifted quarter hours | fixed |
+| [SC17](SC17-the-guard-curtails-far-under-itself.md) | homes were curtailed far under an event's guard | fixed |
+| [SC18](SC18-a-step-when-homes-leave-or-return.md) | the ramp limit made a step when homes left or returned (also KN22) | fixed |
+| [SC19](SC19-the-lean-misses-the-mean.md) | before a large step of the schedule, a period missed its mean | fixed |
+| [SC2](SC2-a-relief-overshoots.md) | a relief let its substation reach 150% of its limit | fixed |
+| [SC20](SC20-one-posted-term-freezes-the-rest.md) | one posted term froze the others | fixed |
+| [SC3](SC3-a-late-call-stops-every-car.md) | a relief that was called just before a gate stopped every car | fixed |
+| [SC4](SC4-the-step-at-midnight.md) | the step at midnight was in neither day | fixed |
+| [SC5](SC5-stale-intervals-are-not-metered.md) | reports ignored the meter in stale intervals | fixed |
+| [SC6](SC6-reports-go-by-one-minute-in-five.md) | reports went by one minute in five | fixed |
 | [R7](R7-large-fleet-is-refused.md) | a fleet within the documented limit was stale | fixed |
 | [U4](U4-local-hours.md) | Events went by UTC's hours and months (also Y8) | fixed |
 | [U6](U6-priority-ignored.md) | Priority was ignored | fixed |

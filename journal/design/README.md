@@ -180,6 +180,7 @@ today's core. For speed, start with [where the time goes at 400,000 homes](where
 | entry | subject | superseded |
 |---|---|---|
 | [Getting readings and controls to the leader](grid.md) | Posts beside the ledger | in part, by [signed-posts.md](signed-posts.md) |
+| [The residual when homes leave, return or hold](turnover.md) | The doubt in the residual bids at the last price | |
 | [A ramp limit and a schedule](ramp-and-schedule.md) | Bands in the public bid that smooth the import, and hold it to a nomination | |
 | [Tomorrow's plan](the-plan.md) | A forecast from the ledger, a gentle price that holds it, and events that shed against it | |
 | [Plans, envelopes and the fee](planning.md) | What a home works out at the gate | |

@@ -46,6 +46,21 @@ It was not tried: erring low harms no substation, and any higher gain passed the
 
 Other homes move only while the fleet's ramp limit or target binds, when they take up what the substation sheds. That stayed under 1% in winter, and in 98% of spring's intervals.
 
+## The gain up and down
+
+One share of 0.6 for both ways [let a substation reach 150%](../bugs/SC2-a-relief-overshoots.md) when every home took a step up, and was slow when only a fifth took one down.
+No measurement can make a higher gain up safe: few homes want more while the price is high, and all do once it falls. So a step up hands out only the room, and 1% more.
+Down, the share is fitted to the last hour's steps, and taken at 0.7 of that, since homes run out. These are 750 homes, in the two weeks above, with seed 1:
+
+| | over by more than 2% | worst excess | within 2% | mean error |
+|---|--:|--:|--:|--:|
+| winter, before | 0 | 1.1% | 62% | 2.5% |
+| winter, now | 0 | 1.2% | 58% | 2.9% |
+| spring, before | 5.9% | 6.0% | 48% | 3.2% |
+| spring, now | 2.9% | 5.7% | 44% | 4.3% |
+
+So it is over half as often in spring, and further under. The hope that an adaptive gain would bring it nearer to the limit was wrong.
+
 ## Privacy
 
 A bid that is shifted by the premium responds where nobody else's does: with the rest of the substation left out, every flexible home was alone at some price.

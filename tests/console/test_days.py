@@ -44,6 +44,7 @@ def test_a_days_figures_are_as_worked_by_hand(client):
         "peak_at": MIDNIGHT + 22 * 3600,
         "largest_step_kw": 4000,
         "nominated_periods": 1,
+        "unmetered_periods": 0,
         "deviation_kwh": pytest.approx(50),
     }
     assert client.get("/api/days/2026-03-01").json()["intervals"] == 0
@@ -68,3 +69,37 @@ def test_the_export_has_each_intervals_reading_and_none_that_was_not_made(client
 )
 def test_a_day_that_is_none_is_refused(client, path):
     assert client.get(f"/api/{path}").status_code == 400
+
+
+def day_with(tmp_path, first_gate: str, nets_kw: list[float], day: str, **fields) -> dict:
+    site = Site(tmp_path, Timetable(first_gate_at=datetime.fromisoformat(f"{first_gate}Z").timestamp()))
+    for net_kw in nets_kw:
+        figures = GridBid(TERMS, 50.0, **fields).figures(None, (0.0, 0.0), net_kw)
+        site.commit(**figures, total_lo_kw=net_kw, total_hi_kw=net_kw, fill=0.0)
+    told = site.client(site.board(), "viewer").get(f"/api/days/{day}").json()
+    site.ledger.close()
+    return told
+
+
+def test_the_step_at_midnight_is_in_the_day_that_it_begins(tmp_path):
+    told = day_with(tmp_path, "2026-03-02T23:45", [200.0] * 3 + [500.0] * 3, "2026-03-03")
+    assert told["largest_step_kw"] == 300
+
+
+def test_a_chains_first_day_has_the_clocks_quarter_hours(tmp_path):
+    told = day_with(tmp_path, "2026-03-02T16:50", [300.0] * 2 + [900.0] * 3 + [300.0] * 4, "2026-03-02")
+    assert (told["peak_kw"], told["peak_at"]) == (900, MIDNIGHT + 17 * 3600)
+
+
+def test_a_period_that_was_not_metered_is_not_counted_as_kept(tmp_path):
+    shape = Shape(nomination=Nomination(0, 6, 700.0))
+    told = day_with(tmp_path, "2026-03-02T17:00", [700.0] * 6, "2026-03-02", meter_stale=True, shape=shape)
+    assert (told["nominated_periods"], told["unmetered_periods"], told["deviation_kwh"]) == (1, 1, None)
+
+
+def test_the_last_reading_steers_and_each_plausible_one_counts_once_for_the_mean(event_site):
+    client, at = event_site.client(event_site.board(), "meter"), event_site.timetable.gate_at(0)
+    for later_s, kw in (0.1, 500), (0.2, 800), (0.2, 800), (0.3, 9e9), (0.4, 200):
+        client.post("/api/meter", json={"import_kw": kw, "at": at + later_s}).raise_for_status()
+    assert event_site.posted().reading.import_kw == 200
+    assert event_site.at_gate().meter_offset_kw == 300

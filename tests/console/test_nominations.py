@@ -7,6 +7,8 @@ import pytest
 
 from hushgrid.console.nominations.sheet import rows_of
 from hushgrid.ledger.export import from_jsonl, jsonl_lines
+from hushgrid.market.connection import Terms
+from hushgrid.market.controls import terms_in_force
 from hushgrid.market.shaping import Ramp
 from hushgrid.transport.deposits import Deposits
 from tests.console.posting import alarms, back_up, restore
@@ -119,6 +121,26 @@ def test_the_ramp_limit_is_a_control_that_only_records_need_to_keep(event_site, 
     assert event_site.at_gate().bid.shape.ramp == Ramp(300.0)
     event_site.client(event_site.board()).delete("/api/controls/terms").raise_for_status()
     assert event_site.at_gate().bid.shape is None
+
+
+def test_an_amended_period_keeps_what_it_owes_when_the_amendment_is_forgotten(event_site, client):
+    client.post(PATH, json={"first_interval": 1, "step_s": 3600, "import_kw": [500]}).raise_for_status()
+    client.post(PATH, json={"first_interval": 2, "step_s": 300, "import_kw": [450]}).raise_for_status()
+    for _ in range(4):
+        figures = event_site.at_gate().figures(None, (0.0, 0.0), 0.0)
+        event_site.commit(**figures, total_lo_kw=400.0, total_hi_kw=400.0, fill=0.0)
+    prices = {"first_interval": 500, "per": "MWh", "prices": [80]}
+    client.post("/api/prices", json=prices).raise_for_status()
+    shape = event_site.at_gate().bid.shape
+    assert (shape.nomination.first, shape.owed_kw) == (3, 200)
+
+
+def test_a_term_that_nobody_posted_still_follows_the_config(event_site, client):
+    client.post("/api/controls/terms", json={"export_spread": 8, "target_kw": 5000}).raise_for_status()
+    clear(event_site)
+    records = [*from_jsonl(jsonl_lines(event_site.ledger.read(0, 2)))]
+    lowered = Terms(600, 600, 100, export_spread=1)
+    assert terms_in_force(lowered, records[-1].controls) == Terms(600, 600, 100, export_spread=8)
 
 
 def test_a_file_of_a_week_is_taken_whole(event_site, client):

@@ -255,7 +255,7 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
             is_late = reading.is_late(board.timetable) or not reading.replaces(posted.reading)
             is_plausible = terms.is_plausible(body.import_kw)
             filed.append(FiledReading(interval=reading.interval, plausible=is_plausible, late=is_late))
-            return None if is_late else Post(reading=reading)
+            return None if is_late else Post(reading=reading.after(posted.reading, terms))
 
         next_gate, answer = (await writer.post(request, edit)).next_gate, filed[-1]
         return answer.model_copy(update={"late": answer.late or next_gate > answer.interval + 1})

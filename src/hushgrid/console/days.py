@@ -19,12 +19,12 @@ from hushgrid.console.plan.forecast import HISTORY_DAYS, Fit
 from hushgrid.console.plan.planner import by_half_hour
 from hushgrid.console.replies import bodies, refusals
 from hushgrid.console.views import View
+from hushgrid.market.event_rules import EventRules
 from hushgrid.market.events import HALF_HOUR
-from hushgrid.market.outlook import DAY, HOUR
+from hushgrid.market.outlook import DAY
 from hushgrid.system.calendar import Calendar
 from hushgrid.system.csv_output import write_rows
 
-_QUARTER = HOUR // 4
 _MOST_INTERVALS = 10_000
 """Of one request. That is a month and some days."""
 
@@ -37,7 +37,7 @@ class Day(View):
     date: date
     intervals: int
     unmetered_intervals: int
-    """These were stale, or have no reading. Their scheduled import counts, but for no peak or step."""
+    """These have no reading. Their scheduled import counts only for the energy and the cost."""
     import_kwh: float
     export_kwh: float
     cost: float
@@ -46,12 +46,14 @@ class Day(View):
     """A low estimate of what following the prices has saved. Null until there are two days of readings."""
     peak_kw: float | None
     peak_at: float | None
-    """The highest mean of three intervals that make a quarter of an hour, and its start."""
+    """The highest mean of one of the clock's quarter hours, and its start."""
     largest_step_kw: float | None
-    """From one interval to the next."""
+    """From one interval to the next, also at the midnight with which the day begins."""
     nominated_periods: int
-    deviation_kwh: float
-    """How far each of those was from its nomination, either way, all added up."""
+    unmetered_periods: int
+    """Those in which an interval has ended with no reading. Whether they were kept is unknown."""
+    deviation_kwh: float | None
+    """How far each of the others was from its nomination, all added up. Null if all are unknown."""
 
 
 def routes(board: Board, archive: Archive) -> APIRouter:
@@ -82,7 +84,7 @@ def routes(board: Board, archive: Archive) -> APIRouter:
         def worked_out() -> Day:
             first = rows[0].interval if rows else 0
             earlier = board.meter_book.between(recent, first - HISTORY_DAYS * DAY, first)
-            return day_of(own, rows, earlier, board.event_rules.period_s / 3600)
+            return day_of(own, rows, earlier, board.event_rules)
 
         return await archive.read(worked_out)
 
@@ -102,20 +104,22 @@ def routes(board: Board, archive: Archive) -> APIRouter:
     return router
 
 
-def day_of(day: date, rows: Sequence[Metered], earlier: Sequence[Metered], interval_h: float) -> Day:
+def day_of(day: date, rows: Sequence[Metered], earlier: Sequence[Metered], rules: EventRules) -> Day:
+    interval_h = rules.period_s / 3600
     energies_kwh = [_import_kw(row) * interval_h for row in rows]
     prices = (row.wholesale_price - row.export_spread * (_import_kw(row) < 0) for row in rows)
     cost = sum(kwh * price for kwh, price in zip(energies_kwh, prices, strict=True)) / 1000
-    quarters = (rows[at : at + _QUARTER] for at in range(0, len(rows), _QUARTER))
+    quarters = ([*own] for _, own in groupby(rows, lambda row: rules.quarter_of(row.interval)))
     peaks = [
         (fmean(map(_import_kw, each)), each[0].starts_at)
         for each in quarters
-        if sum(row.metered_kw is not None for row in each) == _QUARTER
+        if sum(row.metered_kw is not None for row in each) == len(rules.quarter_of(each[0].interval))
     ]
     peak_kw, peak_at = max(peaks, key=lambda peak: peak[0], default=(None, None))
-    readings_kw = pairwise(row.metered_kw for row in rows)
+    readings_kw = pairwise(row.metered_kw for row in (*earlier[-1:], *rows))
     periods = groupby(rows, lambda row: row.nomination and (row.nomination.first, row.nomination.import_kw))
-    deviations_kw = [sum(_import_kw(row) - (key[1] or 0.0) for row in own) for key, own in periods if key]
+    deviations_kw = [_deviation_kw([*own], key[1] or 0.0) for key, own in periods if key]
+    known_kw = [abs(each) for each in deviations_kw if each is not None]
     return Day(
         date=day,
         intervals=len(rows),
@@ -130,8 +134,16 @@ def day_of(day: date, rows: Sequence[Metered], earlier: Sequence[Metered], inter
             (abs(b - a) for a, b in readings_kw if a is not None and b is not None), default=None
         ),
         nominated_periods=len(deviations_kw),
-        deviation_kwh=sum(map(abs, deviations_kw)) * interval_h,
+        unmetered_periods=len(deviations_kw) - len(known_kw),
+        deviation_kwh=sum(known_kw) * interval_h if known_kw or not deviations_kw else None,
     )
+
+
+def _deviation_kw(period: Sequence[Metered], nominated_kw: float) -> float | None:
+    """Returns the sum over its intervals that have ended, unless one of those was not metered."""
+    readings_kw = [row.metered_kw for row in period if row.has_ended]
+    known_kw = [each - nominated_kw for each in readings_kw if each is not None]
+    return sum(known_kw) if len(known_kw) == len(readings_kw) else None
 
 
 def _saving(rows: Sequence[Metered], earlier: Sequence[Metered], interval_h: float) -> float | None:

@@ -1,7 +1,7 @@
 """What the meter read in each interval, beside the few figures that reports need of its record.
 
-A record does not hold the reading. But the next record's residual is that reading less this one's schedule,
-so the two give it back. A stale interval has no schedule, so its import is not known.
+A record does not hold the readings. But the next record's residual is the last of them, less this one's
+schedule or less its own `last_kw`. It also says how far their mean was from that one.
 """
 
 from collections.abc import Sequence
@@ -28,9 +28,11 @@ class Metered(NamedTuple):
     scheduled_kw: float
     """The import. A stale interval repeats the last."""
     metered_kw: float | None
+    """The mean of its readings."""
     nomination: Nomination | None
     planned_kw: float | None
     is_of_an_event: bool
+    has_ended: bool = True
 
 
 def metered(records: Sequence[Record]) -> list[Metered]:
@@ -48,6 +50,7 @@ def metered(records: Sequence[Record]) -> list[Metered]:
             record.shape.nomination if record.shape else None,
             _planned_kw(record),
             record.event is not None,
+            following is not None,
         )
         for record, following in zip_longest(records, records[1:])
         if record.grid_terms
@@ -63,9 +66,11 @@ def _planned_kw(record: Record) -> float | None:
 
 
 def _reading_kw(record: Record, following: Record | None) -> float | None:
-    if record.net_kw is None or following is None or following.residual_kw is None or following.meter_stale:
+    if following is None or following.residual_kw is None or following.meter_stale:
         return None
-    return record.net_kw + following.residual_kw
+    said_kw = following.shape.last_kw if following.shape else None
+    net_kw = record.net_kw if said_kw is None else said_kw
+    return None if net_kw is None else net_kw + following.residual_kw + following.meter_offset_kw
 
 
 class MeterBook:

@@ -28,6 +28,7 @@ RESIDUAL_STEP_KW = 100.0
 """It hides the homes that were left out. journal/design/coarse-residual.md measures smaller steps."""
 _DIGITS = 6
 _SLACK_KW = 10**-_DIGITS
+_WATT_KW = 0.001
 
 Row = tuple[int, str, float, float, float, float]
 """With the fields of `bids.Row`. A coordinator may not import that module."""
@@ -77,6 +78,30 @@ class Terms(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return reading_kw is not None and abs(reading_kw) <= self.meter_range_kw
 
 
+class LastSchedule(msgspec.Struct, frozen=True):
+    """What a fresh record gave the fleet. Devices hold it through the stale intervals that follow."""
+
+    price: float
+    net_kw: float
+    homes: int
+    homes_kw: float
+
+
+class Ceiling(msgspec.Struct, frozen=True):
+    """An event's cap or guard, where that is above the target. Import beyond it costs the premium."""
+
+    import_kw: float
+    premium: float
+
+
+class Doubt(msgspec.Struct, frozen=True):
+    """The residual may be so much more or less. It bids the one below the last price, and the other above."""
+
+    price: float
+    more_kw: float
+    less_kw: float
+
+
 class GridBid(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """One interval's. Its power is the residual less the import, so positive for consumption."""
 
@@ -86,18 +111,28 @@ class GridBid(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
     meter_stale: bool = False
     """The meter was silent, or its reading absurd, so the residual is an older one."""
     shape: Shape | None = None
+    ceiling: Ceiling | None = None
+    """No record has it: see `for_the_record`."""
+    last: LastSchedule | None = None
+    doubt: Doubt | None = None
+    """Nor has any these two: see `turnover`."""
 
     def rows(self, limits: Limits, agent: int = 0, unlimited_kw: float = UNLIMITED_KW) -> list[Row]:
         """Its devices are `residual` and `grid`. The power of `grid` is the import, negated."""
         terms, (floor, cap) = self.terms, limits
+        ceiling = self.ceiling or Ceiling(terms.limit_kw, 0.0)
         steps = [
             (0.0 if terms.island else unlimited_kw, 0.0, floor),
             *self._steps(-terms.export_limit_kw, 0.0, self.wholesale_price - terms.export_spread),
             *self._steps(0.0, terms.target_kw, self.wholesale_price),
-            *self._steps(terms.target_kw, terms.limit_kw, self.wholesale_price + terms.peak_price),
+            *self._steps(terms.target_kw, ceiling.import_kw, self.wholesale_price + terms.peak_price),
+            *self._steps(ceiling.import_kw, terms.limit_kw, self.wholesale_price + ceiling.premium)
+            * bool(self.ceiling),
             (0.0, -unlimited_kw, cap),
         ]
         rows = [(agent, "residual", self.residual_kw, self.residual_kw, 0.0, 0.0)]
+        if doubt := self.doubt:
+            rows.append((agent, "residual", doubt.more_kw, -doubt.less_kw, doubt.price, doubt.price))
         for most_kw, least_kw, price in steps:
             clipped = min(max(price, floor), cap)
             rows.append((agent, "grid", most_kw, least_kw, clipped, clipped))
@@ -170,6 +205,39 @@ def with_grid(bracket: Bracket, bid: GridBid | None, limits: Limits) -> Bracket:
     )
 
 
+def for_the_record(bid: GridBid, bracket: Bracket, limits: Limits) -> tuple[GridBid, Bracket]:
+    """Returns a bid with no ceiling that clears at the same two prices, and the bracket that then follows.
+
+    A record's terms have one target. It is the ceiling once the import has reached that, and else their own.
+    If devices tie with the peak price, and the grid would pass the ceiling, that is their limit instead.
+    """
+    if bid.ceiling is None:
+        return bid, bracket
+    plain = msgspec.structs.replace(bid, ceiling=None)
+    if bid.residual_kw - bid.power_kw(bracket.price_lo, limits) >= bid.ceiling.import_kw - _SLACK_KW:
+        terms = msgspec.structs.replace(
+            bid.terms, target_kw=bid.ceiling.import_kw, peak_price=bid.ceiling.premium
+        )
+        plain = msgspec.structs.replace(plain, terms=terms)
+    if ends_kw(plain, bracket, limits) == ends_kw(bid, bracket, limits):
+        return plain, bracket
+    moved = refilled(bracket, plain, limits)
+    ends = bracket.price_lo, bracket.price_hi
+    most_kw = max(bid.ceiling.import_kw, bid.import_kw(*ends, bracket.fill, limits))
+    if plain.import_kw(*ends, moved.fill, limits) <= most_kw + _WATT_KW:
+        return plain, moved
+    terms = msgspec.structs.replace(bid.terms, limit_kw=bid.ceiling.import_kw)
+    plain = msgspec.structs.replace(plain, terms=terms)
+    return plain, refilled(bracket, plain, limits)
+
+
+def refilled(bracket: Bracket, bid: GridBid, limits: Limits) -> Bracket:
+    """Returns the fleet's bracket with the price and the fill at which it clears with another bid."""
+    market = with_grid(bracket, bid, limits)
+    due = bracket_between(market.price_lo, market.price_hi, market.total_lo_kw, market.total_hi_kw, limits)
+    return dataclasses.replace(bracket, price=due.price, fill=due.fill) if due else bracket
+
+
 def with_a_coarse_residual(
     bid: GridBid, bracket: Bracket, bound_kw: float, limits: Limits
 ) -> tuple[GridBid, Bracket]:
@@ -182,9 +250,7 @@ def with_a_coarse_residual(
     market = with_grid(bracket, coarse, limits)
     if min(market.total_lo_kw, -market.total_hi_kw) <= bound_kw:
         return bid, bracket
-    due = bracket_between(market.price_lo, market.price_hi, market.total_lo_kw, market.total_hi_kw, limits)
-    assert due
-    moved = dataclasses.replace(bracket, price=due.price, fill=due.fill)
+    moved = refilled(bracket, coarse, limits)
     least_kw, most_kw = (bid.residual_kw - end_kw for end_kw in ends_kw(bid, bracket, limits))
     is_taken_up = least_kw - _SLACK_KW <= moved.net_kw + bid.residual_kw <= most_kw + _SLACK_KW
     is_within_limits = not any(map(bid.terms.over_limit_kw, (least_kw, most_kw)))

@@ -23,9 +23,10 @@ from hushgrid.market import reliefs
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.connection import GridBid, Terms, coarse_kw, next_bid
 from hushgrid.market.event_rules import MOST_LISTED, NO_EVENTS, EventRules, Events
-from hushgrid.market.events import Call, Event, Shed, Split, splits_after, terms_under
+from hushgrid.market.events import Call, Event, Shed, Split, ceiling_over, event_at, splits_after, terms_under
 from hushgrid.market.following import Gate, Step, described, follow, ordered
 from hushgrid.market.outages import Outage
+from hushgrid.market.past import NO_PAST, Past
 from hushgrid.market.price_marks import PriceMark, PricePosts
 from hushgrid.market.reliefs import ReliefCall, Reliefs
 from hushgrid.market.requests import Followed, Listing
@@ -35,10 +36,18 @@ from hushgrid.market.units import Limits
 
 Kind = Literal["prices", "controls", "reading", "nominations", "plans"]
 
+TermKeys = Annotated[
+    tuple[
+        Literal["target_kw", "limit_kw", "export_limit_kw", "peak_price", "export_spread", "meter_range_kw"],
+        ...,
+    ],
+    msgspec.Meta(max_length=6),
+]
 Sheds = Annotated[tuple[Shed, ...], msgspec.Meta(max_length=MOST_LISTED)]
 
 Splits = Annotated[tuple[Split, ...], msgspec.Meta(max_length=MOST_LISTED)]
 
+_TERM_KEYS: Any = tuple(name for name in Terms.__struct_fields__ if name != "island")
 MOST_CHANGES = 100
 """Between two gates."""
 REFUSED = "refused: "
@@ -80,6 +89,8 @@ class Controls(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
     sheds: Sheds = ()
     reliefs: Reliefs = ()
     splits: Splits = ()
+    unposted: TermKeys = ()
+    """Those keys of `terms` that no order has named. They still follow the config."""
 
     @property
     def number(self) -> int:
@@ -162,6 +173,7 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
         outages = before.outages if before else ()
         sheds = before.sheds if before else ()
         listed = before.reliefs if before else ()
+        unposted = before.unposted if before and terms else _TERM_KEYS
         try:
             if self.outage and self.outage.agent in out:
                 raise ValueError("it is out already")
@@ -176,9 +188,19 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
             others = (each for each in outages if each.agent not in self.agents)
             outages = tuple(sorted([*others, *filter(None, [self.outage])]))
             sheds = self._sheds_after(sheds, step.events)
+            unposted = tuple(name for name in unposted if name not in self.terms)
         change = Change(before.number + 1 if before else 1, self.by, self.at, what)
         return Controls(
-            (change,), tuple(sorted(out)), terms, step.events, step.followed, ramp, outages, sheds, listed
+            (change,),
+            tuple(sorted(out)),
+            terms,
+            step.events,
+            step.followed,
+            ramp,
+            outages,
+            sheds,
+            listed,
+            unposted=unposted if terms else (),
         )
 
     def _reliefs_after(self, listed: Reliefs, events: Events, gate: Gate) -> Reliefs:
@@ -220,6 +242,24 @@ class Reading(msgspec.Struct, frozen=True):
     """Both are Unix seconds. This one is by the meter's clock, if the meter gave it."""
     substation: int = 0
     """Zero is the grid connection."""
+    earlier_kw: float = 0.0
+    earlier: int = 0
+    """The sum and the number of the plausible readings that it has replaced in its interval."""
+
+    @property
+    def mean_kw(self) -> float:
+        return (self.earlier_kw + self.import_kw) / (self.earlier + 1)
+
+    def after(self, last: "Reading | None", terms: Terms) -> Self:
+        """Returns it with the readings of its interval so far. One that is sent again counts once."""
+        if last is None or last.interval != self.interval:
+            return self
+        is_repeated = self.taken_at is not None and self.taken_at == last.taken_at
+        if is_repeated or not terms.is_plausible(last.import_kw):
+            return msgspec.structs.replace(self, earlier_kw=last.earlier_kw, earlier=last.earlier)
+        return msgspec.structs.replace(
+            self, earlier_kw=last.earlier_kw + last.import_kw, earlier=last.earlier + 1
+        )
 
     def replaces(self, earlier: "Reading | None") -> bool:
         """Returns whether it takes the place of one that was posted before it. An older one does not."""
@@ -250,6 +290,8 @@ class AtGate(msgspec.Struct, frozen=True):
     lacks_its_price: bool = False
     """A confirmed price may have been lost, so the interval must not be cleared."""
     nomination_mark: PriceMark | None = None
+    meter_offset_kw: float = 0.0
+    """The mean of the last interval's readings, less the newest of them."""
 
     @property
     def generators_out(self) -> tuple[int, ...]:
@@ -259,7 +301,7 @@ class AtGate(msgspec.Struct, frozen=True):
         """A record's fields."""
         marks = {"price_mark": self.price_mark, "nomination_mark": self.nomination_mark}
         grid = self.bid.figures(at, limits, last_import_kw) if self.bid else {}
-        return {"controls": self.controls} | marks | grid
+        return {"controls": self.controls, "meter_offset_kw": self.meter_offset_kw} | marks | grid
 
 
 class Restored(msgspec.Struct, frozen=True):
@@ -441,6 +483,7 @@ class Posted(msgspec.Struct, frozen=True):
         rules: EventRules = NO_EVENTS,
         ramp: Ramp = NO_RAMP,
         is_private: bool = False,
+        past: Past = NO_PAST,
     ) -> AtGate:
         """`terms` and `ramp` are the config's, as is the `tariff`, which applies where no price is posted.
 
@@ -450,7 +493,16 @@ class Posted(msgspec.Struct, frozen=True):
         controls = self.controls_after(last.controls, terms, interval, rules)
         if controls and controls.reliefs:
             listed = (each for each in controls.reliefs if each.is_listed_in(interval, rules))
-            steered = (each.steered(interval, self.load_kw(each.substation, interval - 1)) for each in listed)
+            known = {each.first for each in last.controls.reliefs} if last.controls else ()
+            steered = (
+                each.steered(
+                    interval,
+                    self.load_kw(each.substation, interval - 1),
+                    past.before_the_last(each),
+                    is_new=each.first not in known,
+                )
+                for each in listed
+            )
             controls = msgspec.structs.replace(controls, reliefs=tuple(steered))
         if terms is None:
             return AtGate(None, controls)
@@ -465,7 +517,8 @@ class Posted(msgspec.Struct, frozen=True):
         )
         if terms.island:
             return AtGate(bid, controls)
-        shown = coarse_kw if is_private else float
+        shown = coarse_kw if is_private and not event_at(events, interval - 1) else float
+        offset_kw = round(reading.mean_kw - reading.import_kw, 3) if reading and not bid.meter_stale else 0.0
         last_kw = scheduled_kw if last.bid else None
         if last.bid and scheduled_kw is None and reading and not bid.meter_stale:
             last_kw = shown(reading.import_kw - bid.residual_kw)
@@ -473,16 +526,22 @@ class Posted(msgspec.Struct, frozen=True):
         schedule = self.nominated_at(interval, last.nomination_mark)
         nomination = schedule.nomination(interval)
         following = nomination and schedule.nomination(nomination.end)
-        shape = next_shape(before, interval, ramp, nomination, last_kw, shown(bid.residual_kw), following)
+        figures = last_kw, shown(bid.residual_kw), following, bid.terms.target_kw, offset_kw
+        shape = next_shape(before, interval, ramp, nomination, *figures)
+        if scheduled_kw is None and last_kw is not None:  # no schedule gives the reading back
+            shape = msgspec.structs.replace(shape or Shape(), last_kw=last_kw)
         for planned in (each for each in self.plan if each.first <= interval < each.end):
             shape = msgspec.structs.replace(shape or Shape(), planned_kw=planned.import_kw)
-        bid = msgspec.structs.replace(bid, shape=shape)
+        ceiling = ceiling_over(bid.terms, events, interval)
+        bid = msgspec.structs.replace(
+            bid, shape=shape, ceiling=ceiling, last=past.schedule if last.bid else None
+        )
         if self.price_posts is None:
-            return AtGate(bid, controls)
+            return AtGate(bid, controls, meter_offset_kw=offset_kw)
         mark = self.price_posts.mark_after(last.price_mark, interval)
         lacks_its_price = self.price_posts.lacks(last.price_mark, interval)
         nominated = self.nomination_posts.mark_after(last.nomination_mark, interval)
-        return AtGate(bid, controls, mark, lacks_its_price, nominated)
+        return AtGate(bid, controls, mark, lacks_its_price, nominated, offset_kw)
 
 
 def _forced(recorded: Controls | None, interval: int, rules: EventRules) -> Iterator[Order]:
@@ -546,4 +605,10 @@ def ramp_in_force(configured: Ramp, controls: Controls | None) -> Ramp:
 
 
 def terms_in_force(configured: Terms, controls: Controls | None) -> Terms:
-    return controls.terms if controls and controls.terms and not configured.island else configured
+    """Where a posted key and one of the config cross, the target gives way to the limit."""
+    if controls is None or controls.terms is None or configured.island:
+        return configured
+    keys = msgspec.structs.asdict(controls.terms) | {
+        name: getattr(configured, name) for name in controls.unposted
+    }
+    return Terms(**keys | {"target_kw": min(keys["target_kw"], keys["limit_kw"])})

@@ -27,6 +27,7 @@ MOST_DAYS_AHEAD = 28
 MOST_LISTED = 100
 _SLACK_PERIODS = 1 / 300
 """A second of five minutes. Some suppliers begin each hour a second past it."""
+_QUARTER_S = 900
 
 Events = tuple[Event, ...]
 
@@ -63,6 +64,16 @@ class EventRules(NamedTuple):
         """Returns by how many intervals the board's clocks were put forward between those two gates."""
         now_s, then_s = (self.calendar.offset_s(self.time_of(at)) for at in (interval, since))
         return round((now_s - then_s) / self.period_s)
+
+    def quarter_of(self, interval: int) -> range:
+        """Returns the intervals of the clock's quarter hour in which that one begins.
+
+        With a period of under a minute, as in a trial, a quarter hour is three intervals.
+        """
+        count = max(round(_QUARTER_S / self.period_s), 1) if self.period_s >= 60 else HOUR // 4
+        midnight = self.interval_from(self.calendar.start_of(self.calendar.day_of(self.time_of(interval))))
+        first = interval - (interval - midnight) % count
+        return range(first, first + count)
 
     def month_of(self, interval: int) -> str:
         return self.calendar.month_of(self.time_of(interval))

@@ -13,7 +13,7 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
-from hushgrid.market.connection import Terms
+from hushgrid.market.connection import Ceiling, Terms
 from hushgrid.market.outlook import DAY, HOUR
 from hushgrid.market.units import MAX_AGENT_KW, MAX_PRICE
 
@@ -172,12 +172,23 @@ def to_come(events: Iterable[Event], interval: int) -> list[Event]:
 
 
 def terms_under(terms: Terms, events: Iterable[Event], interval: int) -> Terms:
-    """Returns the terms with the cap or guard as their target, and at least the premium above it."""
+    """Returns the terms with any lower cap or guard as their target, and at least the premium above it."""
+    own_kw = terms.target_kw
     for event in events:
-        if (most_kw := event.most_kw(interval)) < terms.limit_kw:
+        if (most_kw := event.most_kw(interval)) <= own_kw and most_kw < terms.limit_kw:
             target_kw, peak_price = min(terms.target_kw, most_kw), max(terms.peak_price, event.premium)
             terms = msgspec.structs.replace(terms, target_kw=target_kw, peak_price=peak_price)
     return terms
+
+
+def ceiling_over(terms: Terms, events: Iterable[Event], interval: int) -> Ceiling | None:
+    """Returns the lowest cap or guard that is above the target, if its premium is above the peak price."""
+    found = [
+        Ceiling(event.most_kw(interval), event.premium)
+        for event in events
+        if terms.target_kw < event.most_kw(interval) < terms.limit_kw and event.premium > terms.peak_price
+    ]
+    return min(found, key=lambda each: each.import_kw, default=None)
 
 
 def sets_the_price(events: Iterable[Event], interval: int, import_kw: float | None) -> bool:

@@ -11,7 +11,7 @@ far each of those homes may move in the next interval. `relieving` is what a hom
    That holds at its call and at each of its steps, whatever the board has signed since.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Annotated, NamedTuple
 
 import msgspec
@@ -24,10 +24,14 @@ from hushgrid.market.units import MAX_AGENT_KW, MAX_PRICE
 MAX_SUBSTATION = 65_535
 FIXED_AFTER = DAY
 """A relief leaves batteries emptier than others until the cheap hours, and their bids would show that."""
-_SHARE_THAT_MOVES = 0.6
-"""Of a substation's homes, at a step. The loop is stable for any true share under twice this."""
 HOMES_FOR_EACH_FIXED = 10
 """Homes in a relief hide nobody, so the fleet must have so many times those of any substation."""
+_USUAL_SHARE, _LEAST_SHARE = 0.6, 0.1
+"""Of a substation's homes, those that take a step down. The first holds until the meter has shown it."""
+_STILL_MOVING = 0.7
+"""Of the share that took the last steps down, since some homes have then given all that they can."""
+_NOISE = 0.01
+"""Of the limit. A step that is smaller in all says little of that share, and one up may overshoot by this."""
 _WHOLE_PREMIUM_KW = -MAX_AGENT_KW
 _LISTED_FOR_S = 32 * 86_400  # so until its month is over, in any time zone
 
@@ -78,23 +82,35 @@ class Relief(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields
         """Returns what the auditor holds the operator to."""
         return self.substation, self.first, self.end, self.premium
 
-    def steered(self, interval: int, read_kw: float | None) -> "Relief":
+    def steered(
+        self, interval: int, read_kw: float | None, earlier: Sequence["Relief"] = (), is_new: bool = False
+    ) -> "Relief":
         """Returns it for that interval's record, from the record before and the meter's reading since.
 
-        That reading does not yet show the last step, so the gap to the limit is taken less what that will do.
+        `earlier` has it as in the records before that one, oldest first, less any step that was not taken.
         One missing reading holds the homes where they are. Further ones cost them the whole premium.
+        No reading was kept for a relief that `is_new` in this record, so that one is the first to be missing.
         """
         is_read = self.first - 1 <= interval <= self.end
         metered_kw = to_three_digits(read_kw) if read_kw is not None and is_read else None
+        read = replace(self, metered_kw=metered_kw, step_kw=None)
         if interval + 1 not in self.intervals:
-            return replace(self, metered_kw=metered_kw, step_kw=None)
-        if metered_kw is None:
-            step_kw = _WHOLE_PREMIUM_KW if self.metered_kw is None else 0.0
-        else:
-            gap_kw = (self.limit_kw - metered_kw) / (_SHARE_THAT_MOVES * self.homes)
-            step_kw = sorted([0.0, gap_kw - (self.step_kw or 0.0), gap_kw])[1]
-        step_kw = min(max(step_kw, -MAX_AGENT_KW), MAX_AGENT_KW)
-        return replace(self, metered_kw=metered_kw, step_kw=step_kw)
+            return read
+        if read.metered_kw is None:
+            return replace(read, step_kw=_WHOLE_PREMIUM_KW if self.metered_kw is None and not is_new else 0.0)
+        step_kw = self._step_kw(self.limit_kw - read.metered_kw, _share_that_moves([*earlier, self, read]))
+        return replace(read, step_kw=min(max(step_kw, -MAX_AGENT_KW), MAX_AGENT_KW))
+
+    def _step_kw(self, gap_kw: float, share: float) -> float:
+        """The reading does not yet show the last step, so the gap is taken less what that will do.
+
+        Any home may take a step up, as all do when the price falls. So no more is handed out than there is.
+        """
+        last_kw = self.homes * (self.step_kw or 0.0)
+        if gap_kw < 0:
+            return min(gap_kw - (last_kw if last_kw > 0 else share * last_kw), 0.0) / (share * self.homes)
+        room_kw = gap_kw + min(gap_kw, _NOISE * self.limit_kw) - max(last_kw, 0.0)
+        return max(room_kw, 0.0) / self.homes
 
     def is_listed_in(self, interval: int, rules: EventRules) -> bool:
         return interval < self.fixed.stop or (interval - self.first) * rules.period_s < _LISTED_FOR_S
@@ -124,6 +140,19 @@ def barred(substations: Mapping[int, int], min_homes: int, fleet_homes: int) -> 
 def must_end(reliefs: Reliefs, interval: int, rules: EventRules) -> list[Relief]:
     """Rule 5. Returns those to which that interval's record may give no step."""
     return [each for each in reliefs if each.substation in rules.barred and interval + 1 in each.intervals]
+
+
+def _share_that_moves(records: Sequence[Relief]) -> float:
+    """Returns the share of the homes that will take a step down, by a fit to the last such steps."""
+    noise = (_NOISE * records[-1].limit_kw) ** 2
+    given, taken = noise, noise * _USUAL_SHARE
+    for stepped, before, after in zip(records, records[1:], records[2:], strict=False):
+        is_read = before.metered_kw is not None and after.metered_kw is not None
+        if is_read and _WHOLE_PREMIUM_KW < (stepped.step_kw or 0.0) < 0:
+            step_kw = stepped.homes * (stepped.step_kw or 0.0)
+            given += step_kw**2
+            taken += _STILL_MOVING * step_kw * ((after.metered_kw or 0.0) - (before.metered_kw or 0.0))
+    return min(max(taken / given, _LEAST_SHARE), _USUAL_SHARE)
 
 
 def counting(rules: EventRules, reliefs: Reliefs) -> EventRules:

@@ -82,7 +82,7 @@ class Shape(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fiel
 
     ramp: Ramp | None = None
     last_kw: _Kw | None = None
-    """The fleet's net power in the interval before. Without it, the ramp limit does not apply."""
+    """The participants' net power in the interval before. Without it, the ramp limit does not apply."""
     nomination: Nomination | None = None
     owed_kw: _Kw = 0.0
     """By how much the import has fallen short of that, summed over its period's earlier intervals."""
@@ -109,23 +109,36 @@ def next_shape(
     last_kw: float | None,
     residual_kw: float,
     following: Nomination | None = None,
+    target_kw: float = math.inf,
+    offset_kw: float = 0.0,
 ) -> Shape | None:
     """Returns None if there is neither a ramp limit nor a nomination.
 
     `last_kw` is the fleet's net power in the interval before, if that is known. With `residual_kw` it gives
-    that interval's import. Both must be figures that a record may show.
+    that interval's last reading, and with `offset_kw` its mean. A record must be free to show them all.
 
     If the `following` period is further off than one step of the ramp, the line rises or falls towards it.
+    It is never steeper than the ramp limit, or the period could not make up what the lean owes.
     """
     shape = Shape(ramp, last_kw) if ramp.ramp_kw else None
     if nomination is None or (nominated_kw := nomination.import_kw) is None:
         return shape
     owed_kw = 0.0
-    if last and last.nomination and interval > nomination.first == last.nomination.first:
-        owed_kw = last.owed_kw + (0.0 if last_kw is None else nominated_kw - last_kw - residual_kw)
+    if last and last.nomination and _goes_on(last.nomination, nomination, interval):
+        nomination = msgspec.structs.replace(nomination, first=last.nomination.first)
+        owed_kw = last.owed_kw + (
+            0.0 if last_kw is None else nominated_kw - last_kw - residual_kw - offset_kw
+        )
     left, lean_kw = nomination.end - interval, 0.0
     if ramp.ramp_kw and following and following.import_kw is not None:
-        step_kw = following.import_kw - nominated_kw
-        lean_kw = math.copysign(max(abs(step_kw) - ramp.ramp_kw, 0.0) / 2, step_kw)
+        step_kw = min(following.import_kw, target_kw) - min(nominated_kw, target_kw)
+        half_kw = min(max(abs(step_kw) - ramp.ramp_kw, 0.0), left * ramp.ramp_kw) / 2
+        lean_kw = math.copysign(half_kw, step_kw)
     aim_kw = nominated_kw + (owed_kw - lean_kw * (left - 1)) / left - residual_kw
     return msgspec.structs.replace(shape or Shape(), nomination=nomination, owed_kw=owed_kw, aim_kw=aim_kw)
+
+
+def _goes_on(last: Nomination, nomination: Nomination, interval: int) -> bool:
+    """A period seems to start earlier once a post that amended its beginning has been forgotten."""
+    same = msgspec.structs.replace(last, first=nomination.first, end=nomination.end)
+    return same == nomination and nomination.first <= last.first < interval < last.end

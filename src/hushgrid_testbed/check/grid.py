@@ -10,18 +10,21 @@ from itertools import pairwise
 import numpy as np
 from msgspec.structs import replace
 
+from hushgrid.market.connection import Terms as GridTerms
 from hushgrid.market.units import Flags, Floats, Ints
 from hushgrid_testbed.check.central import Curves
 from hushgrid_testbed.check.devices import Blame, Conduct, Offers
 from hushgrid_testbed.check.evidence import Terms
 from hushgrid_testbed.check.orders import GUARD_INTERVALS
 from hushgrid_testbed.check.records import Entry
-from hushgrid_testbed.check.shaping import edges_kw, premium_at, wrong_bands
+from hushgrid_testbed.check.shaping import Turnover, edges_kw, further_field, premium_at, wrong_bands
 
 UNLIMITED_KW = 1e9
 """As docs/grid.md has it."""
 _STEP_KW, _ROUNDED_FROM_HOMES = 100.0, 3000
 """Of the residual, likewise."""
+_DOUBT_A_HOME_KW = 5.0
+"""As docs/schedule.md has it."""
 _WATT_KW = 0.001
 _TWO_HOURS = 24
 """How long the guard lasts after an event that is cancelled before it has begun."""
@@ -75,6 +78,7 @@ class Connection:
     def __init__(self, terms: Terms) -> None:
         self._terms = terms
         self._previous: Entry | None = None
+        self._last_fresh: Entry | None = None
         first_kw = float(terms.grid.other_kw[0]) if terms.grid else math.nan
         self._reading_kw = first_kw, first_kw
         """The least and the most that the meter can have read in the last interval."""
@@ -89,6 +93,8 @@ class Connection:
 
     def judge(self, entry: Entry, blame: Blame) -> None:
         previous, self._previous = self._previous, entry
+        if previous and previous.status == "fresh":
+            self._last_fresh = previous
         grid = self._terms.grid
         figures = entry.wholesale_price, entry.residual_kw, entry.import_kw, entry.over_limit_kw
         given = [each is not None for each in (*figures, entry.meter_stale, entry.grid_terms)]
@@ -97,6 +103,7 @@ class Connection:
                 blame.say(2, "the record and the scenario differ on whether there is a grid connection")
             return
         limits = entry.controls.terms if entry.controls and entry.controls.terms else grid.terms
+        own_kw, above = limits.target_kw, []
         for first, end, cap_kw, guard_kw, premium, called, cancelled in (
             entry.controls.events if entry.controls else ()
         ):
@@ -104,12 +111,17 @@ class Connection:
             guard_ends = stop + (GUARD_INTERVALS if stop > first else _TWO_HOURS)
             is_guarded = max(called, first - GUARD_INTERVALS) <= entry.interval < guard_ends
             most_kw = cap_kw if first <= entry.interval < stop else guard_kw
-            if is_guarded and most_kw < limits.limit_kw:
+            if is_guarded and own_kw < most_kw < limits.limit_kw:
+                above.append((most_kw, premium))
+            elif is_guarded and most_kw < limits.limit_kw:
                 limits = replace(
                     limits,
                     target_kw=min(limits.target_kw, most_kw),
                     peak_price=max(limits.peak_price, premium),
                 )
+        target_kw = limits.target_kw
+        if entry.status == "fresh" and (above := [each for each in above if each[1] > limits.peak_price]):
+            limits = self._under_a_ceiling(entry, limits, *min(above))
         if entry.grid_terms != limits:
             blame.say(2, f"the grid's terms are {entry.grid_terms}, and should be {limits}")
         if entry.wholesale_price != (price := grid.wholesale_price[entry.interval]):
@@ -124,9 +136,12 @@ class Connection:
             if entry.residual_kw or entry.meter_stale:
                 blame.say(1, "an island has no meter, yet the record has a residual or calls it stale")
         elif entry.interval == (previous.interval + 1 if previous else 0):
-            self._judge_residual(entry, previous, limits.meter_range_kw, blame)
             rounding_kw = _STEP_KW / 2 * (entry.homes_enrolled >= _ROUNDED_FROM_HOMES)
-            for what in wrong_bands(grid.shaping, entry, previous, self._reading_kw, rounding_kw):
+            turnover = self._turnover(entry, previous, rounding_kw)
+            self._judge_residual(entry, previous, limits.meter_range_kw, turnover, blame)
+            for what in wrong_bands(
+                grid.shaping, entry, previous, self._reading_kw, rounding_kw, turnover, target_kw
+            ):
                 blame.say(2, what)
 
     def read_the_meter(
@@ -147,15 +162,51 @@ class Connection:
         other_kw = float(self._terms.grid.other_kw[entry.interval])
         self._reading_kw = other_kw + both_kw.min(axis=0).sum(), other_kw + both_kw.max(axis=0).sum()
 
-    def _judge_residual(self, entry: Entry, previous: Entry | None, range_kw: float, blame: Blame) -> None:
+    def _under_a_ceiling(self, entry: Entry, limits: GridTerms, most_kw: float, premium: float) -> GridTerms:
+        """Returns the terms that a record may have under a cap or a guard that is above the target."""
+        assert entry.grid_terms and entry.price_hi is not None
+        import_kw, reached = entry.import_kw or 0.0, replace(limits, target_kw=most_kw, peak_price=premium)
+        slack_kw = _WATT_KW + _STEP_KW / 2 * (entry.homes_enrolled >= _ROUNDED_FROM_HOMES)
+        if entry.grid_terms == reached:
+            return reached if import_kw > most_kw - slack_kw else limits
+        if import_kw <= most_kw + slack_kw:
+            return replace(limits, limit_kw=most_kw) if entry.grid_terms.limit_kw == most_kw else limits
+        due = (entry.wholesale_price or 0.0) + premium + premium_at(entry, most_kw + _WATT_KW)
+        return limits if entry.price_hi >= min(due, self._terms.price_cap) else reached
+
+    def _turnover(self, entry: Entry, previous: Entry | None, rounding_kw: float) -> Turnover:
+        """A leader that does not know the last fresh record moves nothing."""
+        last = self._last_fresh
+        if last is None or previous is None or entry.status == "stale":
+            return Turnover()
+        homes, home_kw = entry.homes - last.homes, last.homes_kw / max(last.homes, 1)
+        drifts_kw = [0.0]
+        if previous.status == "stale" and not entry.meter_stale:
+            held_kw = last.homes_kw + sum(last.generators.values()) + (previous.residual_kw or 0.0)
+            drifts_kw += [kw - held_kw for kw in self._reading_kw]
+        moves_kw = [0.0, *(homes * home_kw - kw for kw in drifts_kw)]
+        slack_kw = abs(homes) * max(abs(home_kw), _DOUBT_A_HOME_KW) + _WATT_KW
+        slack_kw += rounding_kw * (3 if previous.status == "stale" else bool(homes))
+        return Turnover(min(moves_kw) - slack_kw, max(moves_kw) + slack_kw)
+
+    def _judge_residual(
+        self, entry: Entry, previous: Entry | None, range_kw: float, turnover: Turnover, blame: Blame
+    ) -> None:
         least_kw, most_kw = self._reading_kw
         plausible = [abs(least_kw) <= range_kw, abs(most_kw) <= range_kw]
         if (not entry.meter_stale) not in plausible:
             blame.say(1, f"meter_stale is {entry.meter_stale}, and the meter read {least_kw:.10g} kW")
-        if entry.meter_stale or (previous and previous.status == "stale"):
+        if entry.meter_stale:
             least_kw = most_kw = (previous.residual_kw or 0.0) if previous else 0.0
+        elif previous and previous.status == "stale":
+            least_kw, most_kw = (
+                (previous.residual_kw or 0.0) - kw for kw in (turnover.most_kw, turnover.least_kw)
+            )
         elif previous:
             scheduled_kw = previous.homes_kw + sum(previous.generators.values())
+            scheduled_kw = further_field(entry, "shape").get(
+                "last_kw", scheduled_kw
+            )  # it is judged with the bands
             least_kw, most_kw = least_kw - scheduled_kw, most_kw - scheduled_kw
         residual_kw = entry.residual_kw or 0.0
         off_kw = min(max(residual_kw, least_kw), most_kw) - residual_kw

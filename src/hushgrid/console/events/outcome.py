@@ -12,7 +12,6 @@ from hushgrid.market.events import Event
 from hushgrid.market.outlook import DAY, HOUR
 from hushgrid.protocol.record import Record
 
-_QUARTER = HOUR // 4
 _TOLERANCE = 0.01  # of the cap
 
 Verdict = Literal["kept", "over", "unknown"]
@@ -31,7 +30,7 @@ class EventHour(View):
     scheduled_kw: float | None
     """The import. None if every interval was stale."""
     metered_kw: float | None
-    """The import in the fresh intervals that have a reading. None if none has."""
+    """The import in the intervals that have a reading. None if none has."""
     verdict: Verdict
     """Whether the cap was kept. It is unknown unless every interval that has ended is metered."""
     ended_intervals: int
@@ -157,8 +156,7 @@ def _peak(
     intervals: range, metered_kw: dict[int, float], guards_kw: dict[int, float], rules: EventRules
 ) -> _Peak:
     """Quarter hours are the clock's. One that the event cuts counts with the part that is under the guard."""
-    on_the_quarter = rules.interval_from(rules.calendar.start_of(rules.calendar.day_of(rules.time_of(0))))
-    quarters = ([*each] for _, each in groupby(intervals, lambda at: (at - on_the_quarter) // _QUARTER))
+    quarters = ([*each] for _, each in groupby(intervals, rules.quarter_of))
     peaks = (_Peak(_mean(map(metered_kw.get, each)), _mean(map(guards_kw.get, each))) for each in quarters)
     known = (peak for peak in peaks if peak.import_kw is not None)
     return max(known, key=lambda peak: peak.import_kw or 0.0, default=_Peak())

@@ -32,7 +32,7 @@ from hushgrid.protocol.coordinator.term import Term
 from hushgrid.protocol.coordinator.unsealing import Unsealing
 from hushgrid.protocol.coordinator.verdict import Gate, Verdict
 from hushgrid.protocol.phases import CLEARING_MOVES, ClearingPhase, Phases
-from hushgrid.protocol.record import Record, parse_record
+from hushgrid.protocol.record import Record
 from hushgrid.protocol.steps import signed_steps
 from hushgrid.protocol.work import Work, sleep, until
 from hushgrid.system.errors import Rejected
@@ -194,7 +194,7 @@ class Clearing:
         if (sealed := (yield from self.summing.run(self._standing))) is None:
             return self._decide(Verdict(self.summing.reason))
         yield from until(lambda: self._surely_leads() and not self.gate.is_read_ahead)
-        self._take_up(replace(sealed, operator=self.gate.operator))
+        self._take_up(replace(sealed, operator=self.gate.operator_for(sealed.participants)))
         return ClearingPhase.SAVING
 
     def _save(self) -> Work[ClearingPhase]:
@@ -266,9 +266,9 @@ class Clearing:
             return self._decide(Verdict("no_certificate"))
         if not unsealing.is_balanced_enough(record):
             return self._decide(Verdict("no_certificate"))
-        request = self._term.ask_to_countersign(record, unsealing.proof(self._context.entropy(32)))
-        countersigned = yield from self._auditor.answer(replace(request, steps=answers), m.Countersignature)
-        return self._decide(Verdict(countersigned=parse_record(countersigned.record)))
+        proof = unsealing.proof(self._context.entropy(32))
+        countersigned = yield from self._term.countersigned(record, proof, answers)
+        return self._decide(Verdict(countersigned=countersigned))
 
     def _with_steps(self, verdict: Verdict) -> Work[tuple[Verdict, dict[int, m.Steps]]]:
         """Asks where a shortage or a surplus will move the generators. Also returns their hosts' answers."""

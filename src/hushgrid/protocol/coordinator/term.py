@@ -2,11 +2,14 @@
 
 import logging
 
+from msgspec.structs import replace
+
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.coordinator.auditor_link import Refused
 from hushgrid.protocol.coordinator.resources import Resources, StartOver
-from hushgrid.protocol.record import Record
+from hushgrid.protocol.record import Record, parse_record
+from hushgrid.protocol.signing import sign_record
 from hushgrid.protocol.work import Work, sleep, until
 
 log = logging.getLogger(__name__)
@@ -24,6 +27,7 @@ class Term:
     """The auditor's newest answer, from the first `take` on."""
 
     def __init__(self, resources: Resources) -> None:
+        self._resources = resources
         self._context = resources.context
         self._auditor = resources.auditor_for_terms
         self._number: int | None = None
@@ -61,6 +65,22 @@ class Term:
         return m.AskCountersignature(
             self._context.nonce(), record.interval, record.body, self.said.number, proof, witnessed
         )
+
+    def countersigned(
+        self, record: Record, proof: m.ProofOfTotals | None = None, steps: dict[int, m.Steps] | None = None
+    ) -> Work[Record]:
+        """Returns the interval's one record, or raises `Refused`."""
+        resources, request = (
+            self._resources,
+            replace(self.ask_to_countersign(record, proof), steps=steps or {}),
+        )
+        try:
+            return parse_record((yield from resources.auditor.answer(request, m.Countersignature)).record)
+        except Refused as refusal:
+            if refusal.args != ("malformed",) or (plain := record.without_the_newest_fields()) == record:
+                raise
+        plain = sign_record(plain, resources.number, resources.membership)
+        return (yield from self.countersigned(plain, proof, steps))
 
     def until_answered(self) -> Work[None]:
         """Waits while the auditor is away."""

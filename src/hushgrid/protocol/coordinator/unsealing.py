@@ -15,10 +15,11 @@ from msgspec.structs import astuple, replace
 from hushgrid.consensus.ratio import Mass
 from hushgrid.fleet.fleet import PRIVATE_HOMES, Fleet
 from hushgrid.market.bracket import Bracket
-from hushgrid.market.connection import with_a_coarse_residual
+from hushgrid.market.connection import GridBid, for_the_record, with_a_coarse_residual, with_grid
 from hushgrid.market.crossing import Crossing, Imbalance
 from hushgrid.market.events import event_at
 from hushgrid.market.search import Search
+from hushgrid.market.turnover import without_doubt
 from hushgrid.market.units import balance_tolerance_kw
 from hushgrid.proof import Commitment, Row
 from hushgrid.protocol import agent_runs
@@ -80,7 +81,15 @@ class Unsealing:
             opened(price, to_kw(self.sealed.total(column) - seals))
 
     def finding(self) -> Bracket | Imbalance | None:
-        return self._crossing.finding() if self._is_exact else None
+        return self._settled()[1]
+
+    def _settled(self) -> tuple[GridBid | None, Bracket | Imbalance | None]:
+        """Returns the connection's bid as a record can have it, and what the openings prove with that."""
+        bid, limits = self.sealed.operator.bid, self._fleet.limits
+        found = self._crossing.finding() if self._is_exact else None
+        if bid is None or not isinstance(found, Bracket):
+            return bid, found
+        return for_the_record(*without_doubt(bid, found, self.sealed.bound_kw, limits), limits)
 
     @property
     def columns(self) -> Columns:
@@ -96,7 +105,7 @@ class Unsealing:
         bracket = self.finding()
         if not isinstance(bracket, Bracket) or bracket.price_lo != bracket.price_hi:
             return True
-        net_kw = self._crossing.with_grid_kw(bracket.price_lo, bracket.total_lo_kw)
+        net_kw = with_grid(bracket, self._settled()[0], self._fleet.limits).total_lo_kw
         drawn_kw = sum(max(0.0, kw) for kw in (record.homes_kw, *record.generators.values()))
         return abs(net_kw) <= balance_tolerance_kw(max(record.supply_kw, drawn_kw)) / 2
 
@@ -130,7 +139,7 @@ class Unsealing:
             offers = dict(zip(generators, opened.lines_kw(0.0), strict=True))
             return verdict._replace(reason=finding.reason, imbalance_kw=finding.imbalance_kw, offers=offers)
         assert finding
-        if (bid := sealed.operator.bid) and self._may_round_the_residual():
+        if (bid := self._settled()[0]) and self._may_round_the_residual():
             bid, finding = with_a_coarse_residual(bid, finding, sealed.bound_kw, self._fleet.limits)
         return verdict._replace(
             bracket=finding,

@@ -6,9 +6,10 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from hushgrid.fleet.fleet import Fleet
+from hushgrid.fleet.fleet import PRIVATE_HOMES, Fleet
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.controls import AtGate
+from hushgrid.market.turnover import for_participants
 from hushgrid.protocol import agent_runs
 from hushgrid.protocol.agent_lists import AgentLists, Runs, are_in, division_for
 from hushgrid.protocol.messages import Announce, Source
@@ -38,6 +39,14 @@ class Gate:
     @property
     def deadline_at(self) -> float:
         return self.began_at + self.deadline_s
+
+    def operator_for(self, participants: bytes) -> AtGate:
+        """Returns what the interval is cleared with if those agents take part."""
+        if self.operator.bid is None:
+            return self.operator
+        homes = agent_runs.count_homes(agent_runs.unpack(participants, self.fleet), self.fleet)
+        bid = for_participants(self.operator.bid, homes, self.fleet.home_count >= PRIVATE_HOMES)
+        return replace(self.operator, bid=bid)
 
     @property
     def has_new_orders(self) -> bool:

@@ -8,6 +8,8 @@ from typing import Any
 from hushgrid.fleet.fleet import PRIVATE_HOMES
 from hushgrid.market.controls import AtGate, Posted
 from hushgrid.market.event_rules import EventRules
+from hushgrid.market.past import NO_PAST, RECORDS, Past
+from hushgrid.market.reliefs import next_of
 from hushgrid.market.shaping import NO_RAMP
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.coordinator import jobs
@@ -44,6 +46,8 @@ class Coordinator(CellsDriver):
         self._notices = notices or ledger
         self._check_head = check_head
         self._grid = grid
+        self._past: tuple[str | None, Past] = None, NO_PAST
+        """With the hash of the newest record that it has taken in."""
         self._timetable = timetable
         self._ledger = ledger
         self.machine = CoordinatorMachine(world, number, membership, timetable, tuning, may_close_gate)
@@ -113,7 +117,30 @@ class Coordinator(CellsDriver):
         if previous is None:
             return posted.at_gate(0, terms, tariff, AtGate(), 0.0, rules, *shaping)
         last = AtGate(previous.grid, previous.controls, previous.price_mark, False, previous.nomination_mark)
-        return posted.at_gate(previous.interval + 1, terms, tariff, last, previous.net_kw, rules, *shaping)
+        past = self._past_up_to(previous)
+        return posted.at_gate(
+            previous.interval + 1, terms, tariff, last, previous.net_kw, rules, *shaping, past
+        )
+
+    def _past_up_to(self, previous: Record) -> Past:
+        """It reads the ledger only if it has not followed the records, and the last one does not suffice."""
+        known_hash, past = self._past
+        if known_hash == previous.hash:
+            return past
+        records = [previous]
+        if known_hash != previous.prev_hash:
+            past, first = NO_PAST, max(previous.interval + 1 - RECORDS, 0)
+            if (
+                self._grid
+                and previous.interval
+                and (previous.status == "stale" or next_of(previous.reliefs, previous.interval))
+            ):
+                earlier = self._read_page(first, previous.interval - first)[1]
+                records[:0] = (each for each in earlier if each.interval < previous.interval)
+        for record in records:
+            past = past.after(record.schedule, record.reliefs)
+        self._past = previous.hash, past
+        return past
 
     def _append(self, record: Record) -> Record | None:
         try:

@@ -22,6 +22,7 @@ import msgspec
 
 from hushgrid.ledger.location import LedgerConfig, open_reader
 from hushgrid.ledger.posts import Posts
+from hushgrid.market.connection import Terms
 from hushgrid.market.controls import Reading
 from hushgrid.market.posts import Post
 from hushgrid.market.timetable import Timetable
@@ -38,6 +39,7 @@ _KEEPALIVE_S = 20
 _TICK_S = 0.05
 _LEAST_PAUSE_S = 2.0
 _POSTS_A_PERIOD = 60
+_ANY_TERMS = Terms()
 
 
 class _Paused(Exception):
@@ -67,7 +69,16 @@ def _same(one: Reading | None, other: Reading | None) -> bool:
 
 
 class MqttMeter:
-    def __init__(self, config: MeterMqtt, ledger: LedgerConfig, timetable: Timetable, posts: Posts) -> None:
+    def __init__(
+        self,
+        config: MeterMqtt,
+        ledger: LedgerConfig,
+        timetable: Timetable,
+        posts: Posts,
+        terms: Terms = _ANY_TERMS,
+    ) -> None:
+        """A reading beyond the range in `terms` is left out of its interval's mean."""
+        self._terms = terms
         self.problem: str | None = "not connected yet"
         self.clock_error_s = 0.0
         """How far this machine's clock is ahead of the market's."""
@@ -170,7 +181,9 @@ class MqttMeter:
             return
         seen = self._posts.read().reading
         await self._subscribe(client)  # the round trip
-        if (reading := self._newest()) and replace_reading(self._posts, seen, reading):
+        if (reading := self._newest()) and replace_reading(
+            self._posts, seen, reading.after(seen, self._terms)
+        ):
             self._posted = reading.interval, time.monotonic()
             self._filed = None
 

@@ -63,7 +63,9 @@ def serve(
 
         meter = None
         if config.grid and config.grid.mqtt:
-            meter = MqttMeter(config.grid.mqtt, config.ledger, config.timetable, store.posts)
+            meter = MqttMeter(
+                config.grid.mqtt, config.ledger, config.timetable, store.posts, config.grid.terms
+            )
             meter.start()
             stack.callback(meter.stop)
 
