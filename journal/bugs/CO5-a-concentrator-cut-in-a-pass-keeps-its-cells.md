@@ -11,4 +11,4 @@ On real processes the cell now moved after 9.7 s, and no healthy home was left o
 
 **What it costs.** If both brokers of a pair are down for over 9 s, their cells move in vain, at doubling intervals. A concentrator sends four probes a second between gates, and sent one.
 
-**Test.** `test_a_cell_whose_concentrator_loses_its_brokers_moves_at_any_moment` in `tests/protocol/simulated/test_stuck_cells.py`.
+**Test.** `test_a_cell_whose_concentrator_loses_its_brokers_moves_at_any_moment`, and the test after it, in `tests/protocol/simulated/test_stuck_cells.py`.

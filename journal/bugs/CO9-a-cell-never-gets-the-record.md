@@ -11,4 +11,4 @@ On real processes the cell moved 10 s after the gate, and every counted home act
 
 **What it costs.** If over seven eighths of a cell's homes go down just after a pass, the cell moves once in vain.
 
-**Test.** The case "after its total", and `test_a_cell_whose_record_nobody_answers_moves_although_its_probes_come_back`, in `tests/protocol/simulated/test_stuck_cells.py`.
+**Test.** `test_a_cell_whose_record_nobody_answers_moves_although_its_probes_come_back` in `tests/protocol/simulated/test_stuck_cells.py`.

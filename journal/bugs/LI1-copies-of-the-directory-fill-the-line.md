@@ -9,6 +9,7 @@ The probes passed that queue, so the route looked sound, and the hosts behind th
 
 **Fix.** The outbox knows when it is congested: while frames have waited for over 0.1 s, and for as long again, up to 3 s. Meanwhile the runtime sends no repeat of a large message,
 and the route is not sound. On a direct link no repeat goes while the host's machine has yet to acknowledge the last bytes.
+The same story on real processes was fresh after 6 s with every home, and the concentrators sent 467 MB.
 
 We did not time each repeat in the protocol, which needs a change in every timer. Nor did we drop a repeat whenever the socket is full: a round of needed repeats would then pass
 only one socket buffer at a time. `stepped_over` is still a list, since hosts of 0.4.0 must read it.

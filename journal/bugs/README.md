@@ -77,7 +77,6 @@ They also list some faults that have no file here.
 | [N975](N975-a-far-homes-waits-add-up.md) | a dead home that was two seconds away holds up a clearing for 7.2 s | open |
 | [K43](K43-floods-that-are-not-stopped.md) | a host that floods only hosts was not named | partly fixed |
 | [K44](K44-a-replicas-key-passes-for-a-worker.md) | with remote workers, a replica's key gets the secret of all seals | partly fixed |
-| [KN54](KN54-a-first-contact-with-a-worker.md) | a thief of a replica's key got the secret of all seals, at its first contact with a worker | partly fixed |
 | [K46](K46-a-cut-off-loads-the-brokers.md) | a home that got itself cut off by many loaded their brokers | partly fixed |
 | [K57](K57-a-host-has-only-dead-addresses.md) | a host whose brokers have all been replaced never rejoins | open |
 | [N893](N893-new-homes-count-as-witnesses.md) | homes that had never run stopped a restarted leader | partly fixed |
@@ -695,6 +694,9 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [KN26](KN26-a-second-death-loses-a-credit.md) | a home that died twice lost the credit for an interval in which it had acted | fixed |
 | [TD9](TD9-a-ninth-access-token.md) | an OpenADR client's ninth access token ended its first | fixed |
 | [KN12](KN12-a-split-event-counts-twice.md) | a supplier's split gave a month one event too many | fixed |
+| [TC4](TC4-a-leader-with-a-bad-mtu.md) | a leader that lost only large packets from its concentrators kept the lead | fixed |
+| [TC5](TC5-a-concentrator-with-a-bad-mtu.md) | a concentrator that lost only large packets to its brokers kept its cell | fixed |
+| [KN57](KN57-a-large-broker-looks-late.md) | a large broker carried up to 150,000 messages before its guard looked for a flood | that part is fixed |
 | [N1026](N1026-a-switch-with-an-old-leader.md) | a switch of protocol was signed while the leader could not speak it | fixed |
 | [N1051](N1051-a-revoked-coordinator-that-was-down.md) | a revoked coordinator that was down got stale records signed | fixed |
 | [N1300](N1300-a-ven-beside-an-older-auditor.md) | a coordinator with a VEN got no record from an auditor of 0.3.0 | fixed |

@@ -23,7 +23,7 @@ But [moves feed an overload](overload.md), so a plain timeout would not do.
 | | why not |
 |---|---|
 | An answer is due whenever a cell waits for any host | A cell that waits for one dead host hears nobody, and would move with sound brokers |
-| Moving any late cell after 20 s | A cell that rightly waits 30 s for hosts that change brokers would start that wait again. So one that says it is held up gets 45 s, or half of the deadline. A liar gains only that |
+| Moving any late cell after 20 s | A cell that rightly waits 30 s for hosts that change brokers would start that wait again. So one that says it is held up gets 45 s. A liar gains only that |
 | Comparing with the median cell | Under overload a healthy cell can take over three times the median, and a move adds 2,500 handshakes |
 | Moving a cut-off cell that has given its total | If the brokers are down for everyone, no other concentrator can get that total again |
 | Asking the standby whether it reaches the brokers | It would save the moves in vain when a whole pair is down. Doubling the wait bounds those, with no new message |

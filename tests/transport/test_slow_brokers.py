@@ -3,7 +3,7 @@
 import math
 import signal
 import time
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from functools import partial
 
 import psutil
@@ -13,7 +13,7 @@ from hushgrid.transport import nats, route_check
 from hushgrid.transport.broker_links import credentials
 from hushgrid.transport.route_check import WAY_AFTER_A_RETURN_S, WAY_BACK_S, Returns, RouteCheck
 from hushgrid.transport.whereabouts import Whereabouts
-from tests.transport.clients import Client
+from tests.transport.clients import Client, Host
 from tests.transport.support import COORDINATOR, HOST_0, Brokered
 
 
@@ -89,6 +89,22 @@ def test_a_server_whose_probes_cannot_go_out_is_cut_off_only_once_it_hears_no_br
     net.until(lambda: check.tick() or (time.monotonic() > late_at and not check.route().is_cut))
     with stopped(*net.brokers):
         net.until(lambda: check.tick() or check.route().is_cut)
+
+
+@pytest.mark.processes
+def test_a_server_is_cut_off_if_each_new_connection_falls_silent(net):
+    with ExitStack() as stack:
+        server = Host(net, stack, COORDINATOR)
+        client = server._links["host"]._links[0]._client
+        client._hear_what_is_set_aside = lambda _: None
+        for _ in range(3):
+            net.until(lambda: client.up)
+            assert not client.keeps_falling_silent
+            wedged = client._connection
+            client._ping_at = -math.inf
+            client.tick()
+            net.until(lambda wedged=wedged: client._connection not in (None, wedged))
+        assert server.route_to(0).is_cut
 
 
 def doubt_and_cut_s(brokers_answer: bool) -> tuple[int, int]:

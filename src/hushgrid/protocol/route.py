@@ -12,7 +12,7 @@ class Route(NamedTuple):
     way_back_s: float
     """The longest that a healthy host needs to find another way, after its own has failed in silence."""
     is_cut: bool = False
-    """No broker has worked for this node, for longer than it needs to change to another."""
+    """No broker has worked for this node, for longer than it needs to change to another, or none lasts."""
 
 
 DIRECT = Route(math.inf, timeouts.REDIAL_S)

@@ -199,6 +199,10 @@ class BrokerLinks:
     def is_behind(self) -> bool:
         return self._client.is_behind
 
+    @property
+    def keeps_losing_its_broker(self) -> bool:
+        return self._client.keeps_falling_silent
+
     def serve(self, cells: Sequence[int], standing_by: Sequence[int] = ()) -> None:
         """Lets go of the hosts of any others that it served."""
         if ([*cells], [*standing_by]) == ([*self._cells], [*self._standing_by]):

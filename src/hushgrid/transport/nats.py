@@ -40,6 +40,7 @@ _TURN_S = 0.01
 _PING_AFTER_S = 1.0  # of quiet, once the owner has asked for a check
 _IDLE_PING_AFTER_S = 45.0  # a home's router may forget a connection after 60 s
 _SUBSCRIBED_WITHIN_S = 0.5
+_SILENCES, _SILENCES_WITHIN_S = 3, 25.0  # more than the failures of two brokers can explain
 _FIRST_RETRY_S = 0.1
 _LONGEST_RETRY_S = 2.0
 _BRIEF_CONNECTION_S = 1.0  # it waits longer after one, or a line that drops each at once would alarm a guard
@@ -186,6 +187,8 @@ class NatsClient:
         """By subscription."""
         self._connection: _Connection | None = None
         self._set_aside: _SetAside | None = None
+        self._gave_up_at = (-math.inf,) * _SILENCES
+        """When a new login last took the place of a connection that had fallen silent."""
         self._connected_at = 0.0
         self._heard_at = -math.inf
         self.left_alive_at: float | None = None
@@ -210,6 +213,11 @@ class NatsClient:
     def heard_at(self) -> float:
         """When any server last showed life, by the monotonic clock."""
         return self._heard_at
+
+    @property
+    def keeps_falling_silent(self) -> bool:
+        """Whether one connection after another does, though logins pass. A wrong MTU does that."""
+        return time.monotonic() < self._gave_up_at[0] + _SILENCES_WITHIN_S
 
     def could_move_to(self, server: str) -> bool:
         return server != self._server and server in self._servers
@@ -332,6 +340,8 @@ class NatsClient:
                 self._leave(str(error) or "it does not answer")
             wait_s = max(min(1.5 * wait_s, _LONGEST_RETRY_S), _FIRST_RETRY_S, self.redial_within_s)
             allowed_s = min(allowed_s + 1, _LOG_IN_S)
+        if self._set_aside:
+            self._gave_up_at = (*self._gave_up_at[1:], time.monotonic())
         self._close_what_is_set_aside()
         self._connected_at = time.monotonic()
         self._take_up(connection, {})

@@ -95,8 +95,11 @@ class Pairs:
         """Probes pass the frames that wait for the line, so they don't show that hosts have had those."""
         if (check := self._checks.get(pair := self._pair(cell))) is None:
             return DIRECT
-        route = check.route()
-        return route._replace(sound_at=min(route.sound_at, self._links[pair].outbox.congested_since()))
+        route, links = check.route(), self._links[pair]
+        return route._replace(
+            sound_at=min(route.sound_at, links.outbox.congested_since()),
+            is_cut=route.is_cut or links.keeps_losing_its_broker,
+        )
 
     def is_congested(self, host: Peer) -> bool:
         pair = self._pair_of.get(host)

@@ -147,6 +147,8 @@ class CoordinatorMachine:
         else:
             self._untold.discard(event.peer)
             self._election.connected[role].discard(number)
+            if role == "concentrator":
+                self._election.note_lost_link(number)
         if role == "host":
             self.concentrator.step(event)
         elif role == "concentrator" and self.leader and self.leader.cells:

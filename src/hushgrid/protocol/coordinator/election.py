@@ -2,7 +2,8 @@
 
 A coordinator's *reach* is the agents that it could clear for. Without an auditor that is none. A link that is
 up proves little: TCP takes seconds to notice a silent cut, and never notices a stalled peer. So a peer that
-is in doubt is pinged, and stops counting until it answers. Nor do its own hosts while it has no broker.
+is in doubt is pinged, and stops counting until it answers. Nor do its own hosts while it has no broker,
+or a concentrator whose link keeps breaking, as when only large packets are lost.
 
 It is none, too, while the ledger says who leads but fails the leader's other requests, as when large packets
 are dropped on the way. It stays so for a while after that has cost an interval or the lead.
@@ -70,6 +71,8 @@ class Election:
         self.connected: defaultdict[Role, set[int]] = defaultdict(set)
         self.pinged_at: dict[Peer, float] = {}
         """Those that have not answered since."""
+        self._lost_at: dict[int, tuple[float, float]] = {}
+        """By concentrator: the last two times that its link ended."""
         self.read_at = -math.inf
         """When the ledger last said who leads."""
         self._has_lease = False
@@ -111,6 +114,10 @@ class Election:
         self._has_lease = False
         self._context.do(Resign())
 
+    def note_lost_link(self, concentrator: int) -> None:
+        _, last_at = self._lost_at.get(concentrator, (0.0, -math.inf))
+        self._lost_at[concentrator] = last_at, self._context.now()
+
     def note_failure(self, is_needed: bool) -> None:
         """Of a request to the ledger."""
         now = self._context.now()
@@ -146,7 +153,9 @@ class Election:
         hosts = set() if self._route().is_cut else self._answering("host")
         central = sum(map(fleet.cell(0).size_of, hosts))
         agents = central if self._membership.concentrators else int(fleet.host_sizes[list(hosts)].sum())
-        share = share_for_one(self._membership) * len(self._answering("concentrator"))
+        since = self._context.now() - timeouts.NO_REACH_FOR_S
+        breaking = {number for number, (earlier_at, _) in self._lost_at.items() if earlier_at > since}
+        share = share_for_one(self._membership) * len(self._answering("concentrator") - breaking)
         agents += int(min(1.0, share) * (fleet.agent_count - fleet.cell(0).agent_count))
         return self.weighted(agents, central) if self._answering("auditor") else 0
 

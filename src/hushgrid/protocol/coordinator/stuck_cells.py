@@ -30,7 +30,6 @@ class StuckCells:
         self._late_s = max(
             timeouts.REDIAL_S, min(timeouts.MOVES_IF_LATE_S, timeouts.SPARE_SHARE * deadline_s)
         )
-        self._held_up_s = max(timeouts.MOVES_IF_HELD_UP_S, deadline_s / 2)
         self.moves: Counter[int] = Counter()
         """By cell: how often it has been passed on since it last worked at the end of an interval."""
         self._states: dict[int, m.CellState] = {}
@@ -105,8 +104,8 @@ class StuckCells:
             awaited_s = now - max(since, self._awaits_the_auditor_since[cell])
             return self._is_far_longer(awaited_s, self._doubled(wait_s, cell), cell, runners)
         owed_s = now - max(since, self._owes_since[cell])
-        is_excused = now < self._held_up_at.get(cell, -math.inf) + self._late_s and owed_s < self._held_up_s
-        if is_excused or self.moves[cell]:
+        was_held_up = now < self._held_up_at.get(cell, -math.inf) + self._late_s
+        if (was_held_up and owed_s < timeouts.MOVES_IF_HELD_UP_S) or self.moves[cell]:
             return False
         return self._is_far_longer(owed_s, max(wait_s, self._late_s), cell, runners)
 
