@@ -6,7 +6,7 @@ Status: fixed. Found by an independent test of the pass, the commit and failover
 
 **Cause.** The console knew which gate was still open once the store had the post, but only prices and the grid's readings used that.
 
-**Fix.** `console/closing_gate.py` serves every post. If a gate closed meanwhile, the answer waits for its record and goes by it. An order that is refused at the later gate gets 400. A substation's reading is not called `used`.
+**Fix.** `console/closing_gate.py` serves every post. If a gate closed meanwhile, the answer waits for its record and goes by it. An order that is refused at the later gate gets 400. A substation's reading is not called `used`. If the store's answer was lost and the post was made again, the first try's gate is the one that is checked.
 
 **Test.** The four tests that use `racing` in `tests/console/test_closed_gates.py`.
 

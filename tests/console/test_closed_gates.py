@@ -217,3 +217,21 @@ def test_a_closed_gate_looks_ahead_only_to_what_was_nominated_before_it(market, 
     market.site.commit(**market.site.at_gate().figures(None, (0.0, 0.0), 0.0))
     assert "nominations_lost" not in alarms(market.site)
     assert market.site.posted().nomination(7) != market.site.posted().earlier_nominations[-1]
+
+
+def test_prices_whose_first_try_was_stored_unanswered_are_answered_with_the_gate_that_it_reached(market):
+    site, board = market.site, market.site.board()
+    change = board._store.change
+
+    def twice(topic, edit):
+        change(topic, edit)
+        market.periods = 1.01
+        site.commit(**site.at_gate().figures(None, (0.0, 0.0), 0.0))
+        board.records.poll()
+        return change(topic, edit)
+
+    with mock.patch.object(board._store, "change", twice):
+        filed = site.client(board).post(
+            "/api/prices", json={"first_interval": 1, "prices": [900], "per": "MWh"}
+        )
+    assert (filed.json()["first_interval"], site.ledger.head().wholesale_price) == (1, 900)

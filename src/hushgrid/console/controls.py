@@ -226,7 +226,8 @@ class Writer:
         board.posted = posted = board.posts.add(make, lambda: max(after, board.records.clock.now()))
         closed = board.timetable.interval_at(board.records.clock.at_the_latest())
         next_gate = 0 if closed is None else closed + 1
-        return Filed(posted, next_gate, board.posts.deposit(AWAITS_THE_AUDITOR_S), made[-1])
+        earliest = next(filter(None, made), None)  # the store may have taken a try whose answer was lost
+        return Filed(posted, next_gate, board.posts.deposit(AWAITS_THE_AUDITOR_S), earliest)
 
 
 async def current_posts(board: Board) -> Posted:
