@@ -230,21 +230,24 @@ def test_the_auditor_allows_any_lists_and_orders_at_one_gate_and_no_order_is_und
 
 
 @pytest.mark.parametrize("asked", [(3, 1), (1, 3), (4, 1), (3, 3)], ids=["last", "earlier", "after", "over"])
-def test_a_refused_event_never_touches_the_operators_own(asked):
+@pytest.mark.parametrize("lists_its_past", [True, False])
+def test_a_refused_event_never_touches_the_operators_own(asked, lists_its_past):
     market, theirs = Market(), ask("theirs", *asked, 800.0)
     assert market.orders(call=Call(2 * HOUR, 4 * HOUR, 40, 90))
     own = market.events
     while market.interval < theirs.end:
-        market.lists(0, theirs)
+        first = theirs.first if lists_its_past else max(theirs.first, market.interval // HOUR * HOUR)
+        market.lists(0, theirs._replace(first=first))
+        if not market.refused and market.interval >= 5 * HOUR:
+            return  # what is left of it is an event of its own
         assert market.events == own and "theirs" in market.refused
 
 
 @pytest.mark.parametrize(("cap_kw", "kept_kw"), [(800.0, 40), (30.0, 30)])
-@pytest.mark.parametrize("hour", [1, 2.5])
-def test_an_event_that_becomes_the_suppliers_keeps_the_lower_cap_and_guard(cap_kw, kept_kw, hour):
+def test_an_event_that_becomes_the_suppliers_keeps_the_lower_cap_and_guard(cap_kw, kept_kw):
     market, theirs = Market(), ask("theirs", 2, 2, cap_kw)
     assert market.orders(call=Call(2 * HOUR, 4 * HOUR, 40, 90))
-    assert market.lists(hour, theirs) == market.lists(3, theirs, ask("more", 9, 1))[:1] == [(2, 4, kept_kw)]
+    assert market.lists(1, theirs) == market.lists(3, theirs, ask("more", 9, 1))[:1] == [(2, 4, kept_kw)]
     assert market.events[0].guard_kw == 90 and not market.refused
 
 

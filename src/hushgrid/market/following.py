@@ -205,8 +205,8 @@ def _step_to(before: Followed, after: Followed, listing: Listing, gate: Gate) ->
         elif same := [
             each for each in to_come(events, interval) if each.left_at(interval) == range(*call[:2])
         ]:
-            if not _is_asked_for(own := same[0], after, listing):
-                raise ValueError("the operator has called an event for other hours, which overlap it")
+            if (own := same[0]).first <= interval and not _was_called_for(own, after, listing):
+                raise ValueError("the operator's own event has begun, so set its cap yourself")
             limits = min(call.cap_kw, own.cap_kw), min(call.guard_kw, own.guard_kw)
             events = rules.called(events, Call(own.first, own.end, *limits), interval)
             if limits != call[2:]:
@@ -219,15 +219,15 @@ def _step_to(before: Followed, after: Followed, listing: Listing, gate: Gate) ->
     return Step(events, after)
 
 
-def _is_asked_for(own: Event, followed: Followed, listing: Listing) -> bool:
-    """Returns whether the supplier's stretch that ends with an operator's event is that very event.
+def _was_called_for(own: Event, followed: Followed, listing: Listing) -> bool:
+    """Returns whether the operator called that event for what was left of a stretch that had begun.
 
-    It is if both begin together, or if the operator called what was left of a stretch that had begun.
+    Once the event has begun, nothing else shows that it is the supplier's, since a list may lack its past.
     """
     sources = {each.source for each in followed.requests}
     asked = asked_by(tuple(each for each in listing.requests if each.source in sources))
     starts = (run.start for run in runs_of(asked) if own.end - 1 in run)
-    return all(start == own.first or start < own.called_in for start in starts)
+    return all(start <= own.called_in for start in starts)
 
 
 def _call(run: range, caps: Caps, guard_kw: float) -> Call:
