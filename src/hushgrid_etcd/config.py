@@ -9,6 +9,7 @@ import msgspec
 MEMBER_NAME = "hushgrid ledger member"
 """The common name of every member's certificate. Only such a certificate may speak Raft."""
 
+EVERY_INTERFACE = "0.0.0.0"
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
 
 
@@ -58,7 +59,7 @@ class MemberConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def bind(self) -> str:
-        return self.listen or (self.address.host if is_ip_address(self.address.host) else "0.0.0.0")
+        return self.listen or (self.address.host if is_ip_address(self.address.host) else EVERY_INTERFACE)
 
     def url(self, host: str, port: int) -> str:
         scheme = "https" if self.ca_file else "http"

@@ -12,9 +12,10 @@ from typing import Any
 import httpx
 import msgspec
 
+from hushgrid.system import tcp
 from hushgrid.system.errors import BadInput
 from hushgrid_etcd.clients import Clients
-from hushgrid_etcd.config import MemberConfig
+from hushgrid_etcd.config import EVERY_INTERFACE, MemberConfig
 from hushgrid_etcd.day_files import DayFiles
 from hushgrid_etcd.rules import Status
 
@@ -61,7 +62,6 @@ def ask(client: httpx.Client, config: MemberConfig, number: int, within_s: float
 
 
 class StatusServer(socketserver.ThreadingTCPServer):
-    allow_reuse_address = True
     daemon_threads = True
 
     def __init__(
@@ -70,14 +70,16 @@ class StatusServer(socketserver.ThreadingTCPServer):
         self.status = status
         self.archive = archive
         self.clients = clients
-        self.address_family = socket.AF_INET6 if ":" in config.bind else socket.AF_INET
         self._context = _server_context(config, clients)
         self._places = threading.Semaphore(_MAX_CONNECTIONS)
+        host = "" if config.bind == EVERY_INTERFACE else config.bind  # both families, as etcd takes it
+        super().__init__((host, config.address.status_port), _Handler, bind_and_activate=False)
+        self.socket.close()
         try:
-            super().__init__((config.bind, config.address.status_port), _Handler)
+            self.socket = tcp.listen(host, config.address.status_port)
         except OSError as error:
             where = f"{config.bind} port {config.address.status_port}"
-            raise BadInput(f"can't listen on {where}: {error.strerror}") from error
+            raise BadInput(f"can't listen on {where}: {error.strerror}. Behind NAT, set `listen`") from error
         threading.Thread(target=self.serve_forever, name="ledger-status", daemon=True).start()
 
     def verify_request(self, request: Any, client_address: Any) -> bool:

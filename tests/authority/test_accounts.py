@@ -203,6 +203,10 @@ def test_a_sheet_reads_as_spreadsheets_save_it_and_no_cell_becomes_a_formula(gri
     [
         ("a,1,\nA,2,", "line 3: account 'A' is on line 2 too"),
         ('1001,1,\n"1,001",2,', "is on line 2 too"),
+        ("1001,1,\n1\u2019001,2,", "is on line 2 too"),
+        ('100002,1,\n"1,00,002",2,', "is on line 2 too"),
+        ("1003,1,\n1003.0000,2,", "is on line 2 too"),
+        ('1003,1,\n"1,003.000",2,', "is on line 2 too"),
         ('\'01001,1,\n="01001",2,', "is on line 2 too"),
         ('a,1,\n="",2,', "line 3: account is empty"),
         ("a,1,\n,2,", "line 3: account is empty"),
@@ -257,3 +261,12 @@ def test_a_damaged_account_is_named_and_is_not_backed_up(grid, tmp_path):
     alter(grid, "update accounts set account = cast(replace(account, 'Ann', 'Anm') as blob)")
     assert "accounts is damaged" in hushgrid("enroll", grid, "member")[1]
     assert "accounts is damaged" in hushgrid("enroll", grid, "backup", "--out", tmp_path / "copy")[1]
+
+
+@pytest.mark.parametrize("spelled", ["$12.00", "12.000", "(12)", "1-2", "\u0661\u0662"])
+def test_a_known_accounts_digits_open_another_only_beside_it(grid, tmp_path, spelled):
+    invite(grid, "account,enrolled_kw\n12,3\n")
+    (tmp_path / "again.csv").write_text(f"account,enrolled_kw\n{spelled},9\n")
+    code, printed = hushgrid("enroll", grid, "invite", "--from", tmp_path / "again.csv")
+    assert code == 2 and "looks like 12 in another format" in printed
+    assert len(invite(grid, f"account,enrolled_kw\n12,3\n{spelled},9\n")) == 2

@@ -3,11 +3,19 @@
 import socket
 import ssl
 import threading
+from types import SimpleNamespace
+
+import httpx
+import pytest
 
 from hushgrid.ledger.gateway import client_context
 from hushgrid.system.config import load_table
+from hushgrid_etcd.clients import Clients
 from hushgrid_etcd.config import Address, MemberConfig
 from hushgrid_etcd.provision import provision
+from hushgrid_etcd.rules import Status
+from hushgrid_etcd.status import StatusServer
+from tests.support import free_port
 
 
 def member_config(folder, members):
@@ -28,3 +36,18 @@ def test_a_final_dot_is_in_no_certificate_and_in_no_handshake(tmp_path):
             answering.join()
             assert own.getpeercert()["subjectAltName"] == (("DNS", "a.example"),)
     assert asked == ["a.example"]
+
+
+@pytest.mark.parametrize("address", ["127.0.0.1", "::1"])
+def test_a_member_that_has_a_name_tells_its_status_in_both_families(address):
+    members = Address("a.example", status_port=free_port()), Address("b.example"), Address("c.example")
+    config = MemberConfig(0, members)
+    status = Status(number=0, peer_urls=config.peer_urls, state="waiting")
+    with StatusServer(
+        config, lambda: status, SimpleNamespace(answer=lambda _: None), Clients(config)
+    ) as server:
+        url = config.url(address, config.address.status_port)
+        try:
+            assert httpx.get(f"{url}/status", trust_env=False).json()["state"] == "waiting"
+        finally:
+            server.shutdown()

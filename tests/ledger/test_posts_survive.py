@@ -17,9 +17,10 @@ from hushgrid.ledger.location import LedgerConfig, LedgerFile
 from hushgrid.ledger.notices import open_notices
 from hushgrid.ledger.posts import Posts
 from hushgrid.ledger.signer import Signer
-from hushgrid.ledger.stored_posts import Stored
+from hushgrid.ledger.stored_posts import Stored, post_in
 from hushgrid.market.controls import Order, Posted, Reading, Span
 from hushgrid.market.posts import Post
+from hushgrid.market.shaping import Planned
 from hushgrid.protocol.ledger import Unavailable
 from hushgrid.system.config import write_table
 from hushgrid.transport.config import write_config
@@ -251,3 +252,13 @@ def test_a_running_market_keeps_its_price_if_one_disk_is_lost_and_takes_no_other
         enrolled.start(COORDINATOR, AUDITOR)
         eventually(lambda: ("prices_lost", 15.0) in cleared_since(first))
         assert (None, 15.0) not in cleared_since(first)
+
+
+def test_a_plan_comes_back_after_an_earlier_release_has_dropped_it_from_every_copy(site):
+    config, plan = site.config(COORDINATOR), (Planned(0, 6, 60),)
+    site.post(Post(plan=plan))
+    for file in (*config.data_dir.rglob("*.grid"), *site.config(AUDITOR).data_dir.rglob("*.grid")):
+        if file.name in ("posts.grid", "ledger.db.grid"):
+            known = (each for each in Stored.from_bytes(file.read_bytes()).posts if not post_in(each).plan)
+            file.write_bytes(Stored(tuple(known)).to_bytes())
+    assert site.at_a_gate().plan == plan

@@ -6,10 +6,12 @@ from datetime import datetime
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
+from msgspec.structs import replace
 
 from hushgrid.market.connection import Terms
+from hushgrid.market.controls import Order, Posted
 from hushgrid.market.event_rules import EventRules
-from hushgrid.market.events import Call, Event, Programme, premiums, terms_under
+from hushgrid.market.events import Call, Event, Programme, Shed, premiums, terms_under
 from hushgrid.market.outlook import DAY, HOUR, outlook_from
 from hushgrid.market.timetable import Timetable
 from hushgrid.system.calendar import Calendar
@@ -145,3 +147,17 @@ def test_an_event_on_the_clocks_hour_is_shared_between_the_hours_of_a_forecast_t
     outlook = outlook_from([], HOUR, premiums=premiums(events, 0))
     assert outlook.forecast == (100, 200, 500, 400, *[100] * 20)
     assert outlook_from([], HOUR).forecast == ()
+
+
+def test_an_event_gets_its_shedding_back_after_a_leader_that_knew_of_none():
+    shed, terms = (
+        Shed(17 * HOUR, 18 * HOUR, 10.0, 17 * HOUR, (60, 80)),
+        Terms(100.0, 100.0, 100.0, 400.0, 5.0),
+    )
+    calling = Order("ana", 1.0, call=shed.call(90.0), shed=shed)
+    recorded = Posted((calling,)).controls_after(None, terms, HOUR, RULES)
+    assert recorded.sheds == (shed,)
+    carried = replace(recorded, sheds=())
+    assert Posted((calling,)).controls_after(carried, terms, HOUR + 1, RULES) == recorded
+    plain = Posted((calling, Order("ana", 2.0, call=calling.call)))
+    assert plain.controls_after(recorded, terms, HOUR + 1, RULES).sheds == ()

@@ -275,3 +275,40 @@ def test_nor_can_it_if_the_directory_does_not_name_that_plan(board, tmp_path):
     board.releases.give(tiny_release(tmp_path, "1.0"))
     serve_instead(board, old)
     refuses(board, "plan")
+
+
+def for_another_kind_of_box(folder, version):
+    wheels = tiny_release(folder / "other", version)
+    write_wheel(wheels, "pure", "1", {"pure.py": ""})
+    return write_wheel(wheels, "gpio", "1", {"gpio.py": ""}, tag="py3-none-linux_vax")
+
+
+@pytest.mark.processes
+def test_the_wheels_of_one_kind_of_box_reach_no_other(board, tmp_path):
+    board.releases.do("add", tiny_release(tmp_path, "1.0"), for_another_kind_of_box(tmp_path, "1.0"))
+    board.releases.do("plan", "1.0", "--share", "100%")
+    assert follow(board) == "1.0"
+    before = installed(board)
+    board.releases.do(
+        "add", write_wheel(tiny_release(tmp_path / "later", "1.0"), "more", "1", {"more.py": ""})
+    )
+    assert follow(board) == "1.0" and installed(board) == before
+
+    board.releases.give(for_another_kind_of_box(tmp_path, "2.0"))
+    refuses(board, "no wheel of gpio")
+    board.releases.give(tiny_release(tmp_path, "3.0"))
+    assert follow(board) == "3.0"
+    board.releases.do("plan", "3.0", "--share", 0)
+    assert follow(board) == "1.0"
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("name", ["newest.json", "first-root.json", "first-root.sha256"])
+def test_a_flipped_bit_in_what_a_box_trusts_does_not_end_its_updates(board, tmp_path, name):
+    board.releases.give(tiny_release(tmp_path, "1.0"))
+    assert follow(board) == "1.0"
+    data = bytearray((path := board.machine("host-0") / "software/trust" / name).read_bytes())
+    data[-11] ^= 2
+    path.write_bytes(data)
+    board.releases.give(tiny_release(tmp_path, "2.0"))
+    assert follow(board) == "2.0"

@@ -85,6 +85,10 @@ class Member:
 
 
 _WHOLE_NUMBER = re.compile(r"(\d+|[1-9]\d{0,2}([.,'\s])\d{3}(?:\2\d{3})*)(?:[.,]00?)?")
+_GROUPED = re.compile(
+    r"\+?(?:(\d+)[.,]0*|([1-9]\d{0,2}([.,'\s_`\u00b4\u02bc\u066c\u2018\u2019])(?:\d{2,3}\3)*\d{3})(?:(?!\3)[.,]0*)?)"
+)
+"""Further formats of a whole number: any zeros after its point, other marks, and India's groups of two."""
 _WITH_EXPONENT = re.compile(r"([1-9])[.,](\d+)E\+?(\d{1,2})", re.IGNORECASE)
 _QUOTES = "'\"`\u00b4\u02bc\u2018\u2019\u201c\u201d\u2032"
 _KEPT_AS_TEXT = re.compile(
@@ -108,11 +112,13 @@ def key_of(account: str) -> str:
 
 
 def plain(account: str) -> str:
-    """Returns it as bare text: its accents composed, and without an exponent if that has cost it no digit."""
+    """Returns it as bare text: its accents composed, and a number as its digits, if none of those is lost."""
     while text := _KEPT_AS_TEXT.fullmatch(account):
         account = "".join(text.groups("")).strip()
     if (number := _WITH_EXPONENT.fullmatch(account)) and len(number[2]) == int(number[3]):
         return number[1] + number[2]
+    if not _WHOLE_NUMBER.fullmatch(account) and (number := _GROUPED.fullmatch(account)):
+        return re.sub(r"\D", "", number[1] or number[2])
     return unicodedata.normalize("NFC", account)
 
 

@@ -3,7 +3,8 @@
 import math
 import re
 import time
-from collections.abc import Container
+import unicodedata
+from collections.abc import Container, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
@@ -27,6 +28,7 @@ _ROUNDED = re.compile(r"\d([.,]\d+E\+?|E\+)\d+", re.IGNORECASE)
 _ABOUT_A_FUSE = re.compile(
     r"(?<!re)(?<!con)(?<!dif)fus(e|ing)|breaker|(?<![a-z])amp(s|eres?|erage)(?![a-z])", re.IGNORECASE
 )
+_MARKED_NUMBER = re.compile(r"(?![0-9]+$)[\W_]*\d[\d\W_]*")
 _FORMULAS_ERROR = re.compile(r"#\D+|#\w+/0!|Err:\d+")
 _TOTAL = re.compile(
     r"\b((grand|sub)[ -]?)?(total[set]?|totaal|sum(m?[ae])?|somme|gesamt(summe|ergebnis)?)\b:?", re.IGNORECASE
@@ -122,6 +124,7 @@ def enter(register: Register, sheet: Sheet, month: str | None, as_of: str | None
     start = Figure(month, 0.0) if month else Figure(calendar.month_of(now), 0.0, now)
     known = accounts.known(row.account for row in sheet.rows)
     refuse_totals(sheet, known)
+    _refuse_respelled(sheet, known, register)
     before = [known.get(row.account) or _opened(row, month) for row in sheet.rows]
     whole = register.accounts.known_whole()
     entered = [_updated(*pair, start, calendar, whole) for pair in zip(before, sheet.rows, strict=True)]
@@ -135,6 +138,20 @@ def enter(register: Register, sheet: Sheet, month: str | None, as_of: str | None
     )
     with_later = sum(max(each.kw_from(calendar)) > start.month for each in known.values())
     return Entered(entered, start.month, changed, with_later)
+
+
+def _refuse_respelled(sheet: Sheet, known: Mapping[str, Account], register: Register) -> None:
+    """A new number with marks in it may be a known account in another format, unless the sheet has both."""
+    listed = {key_of(each.account) for each in known.values()}
+    meant = {}
+    for place, row in enumerate(sheet.rows):
+        if row.account not in known and _MARKED_NUMBER.fullmatch(row.account):
+            digits = "".join(str(unicodedata.digit(each, each)) for each in row.account)
+            for spelling in digits, re.sub(r"[.,]0+\D*$", "", digits):
+                meant[re.sub(r"\D", "", spelling).lstrip("0")] = place
+    for key in register.accounts.with_keys(meant.keys() - listed):
+        said = f"account {sheet.rows[meant[key]].account!r} looks like {key} in another format"
+        sheet.table.refuse(meant[key], f"{said}. If it is another member, give both in one sheet")
 
 
 def _opened(row: Row, month: str | None) -> Account:

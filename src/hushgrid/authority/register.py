@@ -19,6 +19,7 @@ import msgspec
 import numpy as np
 from cryptography import x509
 
+from hushgrid.authority import later_fields
 from hushgrid.authority.account_rows import AccountRows
 from hushgrid.authority.certificates import Certificates, Issued
 from hushgrid.authority.hosts import Hosts
@@ -67,6 +68,7 @@ class Register:
         self.signed_index = b""
         self._public = authority.key.public_key()
         self._directory: Directory | None = None
+        self._has_later_fields = False
 
     @classmethod
     def create(
@@ -116,6 +118,7 @@ class Register:
         self.hosts.note_all()
         self.version = version
         self._signs_all = True
+        self.store.note("later_fields", None)  # that directory may be newer
 
     def _read(self) -> None:
         with self.store.unchanging(), self.store.naming_damage():
@@ -147,11 +150,18 @@ class Register:
         """Whether `save` will make a new version of the directory."""
         return self.servers.changed or bool(self.hosts.cells.changed) or self.accounts.changed
 
+    def put_back_later_fields(self) -> None:
+        """Undoes, once, what an earlier release has dropped since this one last signed."""
+        if not self._has_later_fields:
+            later_fields.put_back(self.store, self.servers, self.hosts)
+            self._has_later_fields = True
+
     def sign(self) -> None:
         """Makes the next version of the directory, if anything has changed. It is not yet on the disk."""
         servers, hosts = self.servers, self.hosts
         if not self.changed:
             return
+        self.put_back_later_fields()
         servers.check_sites(self.revoked_servers())
         servers.change_notes(cell_sizes=tuple(each.size for each in hosts.cells.outlines))
         servers.change_notes(accounts_changes=self.accounts.noted_after(servers.notes.accounts_changes))
@@ -173,6 +183,7 @@ class Register:
             raise BadInput(str(error)) from error
         self._read()
         self.hosts.cells.opened.update(hosts.cells.opened)
+        later_fields.keep(self.store, self.servers, self.hosts, hosts.cells.changed)
 
     def save(self, folder: Path) -> None:
         """Saves all of a change or none of it. The first also writes the authority's key."""

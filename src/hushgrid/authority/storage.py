@@ -25,20 +25,24 @@ LOCK_WAIT_S = 60.0
 Fact = Literal[
     "index", "handed_over", "in_force", "last_command", "held_back", "was_served", "was_recovered",
     "accounts_lack_from", "confirmed_version", "pending_accounts",
-    "whole_accounts", "backed_up_version", "backed_up_at", "settled_months",
+    "whole_accounts", "backed_up_version", "backed_up_at", "settled_months", "later_fields", "key_placed_at",
 ]  # fmt: skip
 """The newest signed index; the one that coordinators may still be fetching; the mark of the last command that
 was saved; the newest version that must wait for steps of the board's; whether the enrolment service has ever
 run, and whether `recover` has; the time from which that could not get back the accounts, and those that it
 got back whole even so; a backup's version, until a node has shown that it lacks nothing;
 when that backup was taken; the ends of each month that has been settled; the newest version that a node is
-known to hold; and the keys of the accounts that have changed since a node last held the newest."""
+known to hold; and the keys of the accounts that have changed since a node last held the newest.
+`later_fields.py` explains the last two."""
 
 _SCHEMA_VERSION = 3
 """Version 1 had no accounts. Those of version 2 are read as they are."""
 _ACCOUNTS = "create table if not exists accounts(key text primary key, account blob)"
-_RATED = "create table if not exists rated_invitations(number integer primary key, key text)"
-"""It needs no new version of the schema, since releases that don't know of it leave it alone."""
+_LATER_TABLES = """
+    create table if not exists rated_invitations(number integer primary key, key text);
+    create table if not exists later_columns(cell integer primary key, agents integer, columns blob);
+"""
+"""They need no new version of the schema, since releases that don't know of them leave them alone."""
 _SCHEMA = f"""
     pragma user_version = {_SCHEMA_VERSION};
     create table facts(name text primary key, value);
@@ -48,7 +52,7 @@ _SCHEMA = f"""
     create index hosts_by_address on hosts(address) where address is not null;
     create table agents(agent integer primary key, host integer, active integer);
     {_ACCOUNTS};
-    {_RATED};
+    {_LATER_TABLES}
     create table revoked(serial integer primary key);
     create table certificates(
         role text, number integer, place integer, serial integer, key blob, expires_at real,
@@ -92,7 +96,8 @@ class Store:
             raise BadInput(f"{path}: it is from a later release, or damaged; upgrade hushgrid, or restore it")
         if path.stat().st_size <= _MOST_BYTES_ALWAYS_CHECKED:
             store.check()
-        store.rows(_RATED)
+        with _naming(path):
+            db.executescript(_LATER_TABLES)
         return store
 
     def close(self) -> None:

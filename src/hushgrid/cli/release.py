@@ -87,10 +87,11 @@ def _make_keys(repository: Repository, count: int, threshold: int | None) -> str
     )
 
 
-def _wheels_in(paths: list[Path]) -> list[Path]:
+def _wheels_in(paths: list[Path]) -> list[list[Path]]:
+    """Returns a group for each folder or file."""
     for path in paths:
         path.stat()
-    return [wheel for path in paths for wheel in (sorted(path.glob("*.whl")) if path.is_dir() else [path])]
+    return [sorted(path.glob("*.whl")) if path.is_dir() else [path] for path in paths]
 
 
 def _described(repository: Repository) -> Iterator[str]:

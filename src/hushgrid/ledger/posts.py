@@ -34,6 +34,8 @@ from hushgrid.transport.deposits import Deposits
 from hushgrid.transport.membership import KEPT_FILE
 
 _COPY = "posts"
+_PLANS_COPY = "plans"
+"""Plans are kept here too, since a node that goes back to 0.3.1 drops them from all the other copies."""
 
 _decoded = lru_cache(maxsize=4)(Stored.from_bytes)
 
@@ -72,6 +74,11 @@ def copy_in(config: NodeConfig) -> FileNotices:
     return FileNotices(config.data_dir / _COPY)
 
 
+@lru_cache(maxsize=1)
+def _plans_among(posts: tuple[Signed, ...]) -> tuple[Signed, ...]:
+    return tuple(each for each in posts if post_in(each).plan)
+
+
 def _copy_from(config: NodeConfig, kept: bytes) -> Stored:
     return _decoded(kept) if kept else Stored(adopts=(config.data_dir / KEPT_FILE).exists())
 
@@ -91,7 +98,11 @@ class Posts:
         """From the monotonic clock to the middle replica's."""
         self._timetable = config.timetable
         self._lock = threading.Lock()
-        self._seen: tuple[Signed, ...] = ()
+        self._plans_copy = FileNotices(config.data_dir / _PLANS_COPY)
+        self._kept_plans: tuple[Signed, ...] = ()
+        with suppress(Unavailable):
+            self._kept_plans = Stored.from_bytes(self._plans_copy.notice("grid")).posts
+        self._seen = self._kept_plans
         """In force at the last look, or since given by the auditor. The copy's disk may be full."""
         self._last: tuple[object, _View] | None = None
 
@@ -199,7 +210,12 @@ class Posts:
         if _decoded(change(kept)) != _decoded(kept):
             with suppress(Unavailable):  # the store has it
                 kept = self._copy.change("grid", change)
-        return self._view(data, kept).posted
+        stored, posted = self._view(data, kept)
+        if (plans := _plans_among(stored.posts)) != self._kept_plans:
+            with suppress(Unavailable):
+                self._plans_copy.change("grid", lambda _: Stored(plans).to_bytes())
+                self._kept_plans = plans
+        return posted
 
     def _view(self, data: bytes, kept: bytes) -> _View:
         with self._lock:

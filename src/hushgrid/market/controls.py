@@ -450,10 +450,20 @@ class Posted(msgspec.Struct, frozen=True):
         due = [(first, order) for first, order in self.starts(recorded, interval) if first == interval]
         forced = [(interval, order) for order in _forced(recorded, interval, rules)]
         controls = _applied(forced[: MOST_CHANGES - len(due)] + due, recorded, configured, rules)[0]
-        if controls is None or recorded is None or controls is recorded:
+        if controls is None or recorded is None:
             return controls
-        splits = splits_after(recorded.splits, recorded.events, controls.events)
-        return msgspec.structs.replace(controls, splits=splits)
+        if controls is not recorded:
+            splits = splits_after(recorded.splits, recorded.events, controls.events)
+            controls = msgspec.structs.replace(controls, splits=splits)
+        return self._with_its_sheds(controls) if controls.events else controls
+
+    def _with_its_sheds(self, controls: Controls) -> Controls:
+        """A leader of 0.3.1 carries an event over without its shedding. The order that called it has that."""
+        listed = (each for each in self.orders if each.call and each.at <= controls.changes[-1].at)
+        called = {order.call[:4]: order.shed for order in listed if order.call}
+        dropped = (called.get(event[:4]) for event in controls.events if not controls.shed_of(event))
+        sheds = tuple(filter(None, dropped))
+        return msgspec.structs.replace(controls, sheds=controls.sheds + sheds) if sheds else controls
 
     def controls_to_come(
         self, recorded: Controls | None, configured: Terms | None, interval: int, rules: EventRules

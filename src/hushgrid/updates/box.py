@@ -19,7 +19,7 @@ import msgspec
 from hushgrid.services.host.reports import DESCRIPTOR_VARIABLE, Report
 from hushgrid.system.errors import BadInput
 from hushgrid.system.files import replace_file
-from hushgrid.updates.installations import ORIGINAL, Installations
+from hushgrid.updates.installations import ORIGINAL, Installations, release_for
 from hushgrid.updates.mirror import Mirror, NoUpdate
 from hushgrid.updates.node import Node
 from hushgrid.updates.trials import RESTART_PERIODS, Moment, Run, Saved, Wanted, decide
@@ -62,7 +62,7 @@ class Disk:
         mirror = Mirror(self.folder / _TRUST_FOLDER, source)
         plan = mirror.plan()
         self.installations.keep_only(in_use)
-        release = plan.release_for(node.number)
+        release = release_for(plan, node.number)
         return Wanted(self.installations.install(mirror, plan, release) if release else ORIGINAL, plan.number)
 
 

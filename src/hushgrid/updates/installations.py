@@ -11,6 +11,7 @@ import sys
 import sysconfig
 import venv
 from collections.abc import Collection, Iterable
+from contextlib import suppress
 from pathlib import Path
 
 import installer
@@ -61,7 +62,7 @@ class Installations:
 
     def install(self, mirror: Mirror, plan: Plan, release: str) -> str:
         """Returns the installation's name. Other wheels, or another Python, give another name."""
-        listings = [mirror.listing(target_of(release, wheel)) for wheel in _fitting(plan.wheels[release])]
+        listings = [mirror.listing(target_of(release, wheel)) for wheel in _own_wheels(plan, release)]
         hashes = [listed.hashes["sha256"] for listed in listings]
         digest = hashlib.sha256(" ".join([sys.implementation.cache_tag, *hashes]).encode()).hexdigest()
         if self.has(name := f"{release}-{digest[:8]}"):
@@ -111,6 +112,25 @@ class Installations:
         sync_tree(folder)
         sync(self._releases.parent)
         replace_file(folder / _MARK_FILE, b"")
+
+
+def release_for(plan: Plan, host: int) -> str | None:
+    """A box outside the share runs the newest of the releases before that has wheels for it."""
+    if (release := plan.release_for(host)) is None or release == plan.release:
+        return release
+    for earlier in (release, *(each for each in reversed(plan.given_to_all) if each != plan.release)):
+        with suppress(NoUpdate):
+            _own_wheels(plan, earlier)
+            return earlier
+    return None
+
+
+def _own_wheels(plan: Plan, release: str) -> list[str]:
+    *others, last = plan.sets_of(release)
+    for wheels in others:
+        with suppress(NoUpdate):
+            return _fitting(wheels)
+    return _fitting(last)
 
 
 def _fitting(wheels: Iterable[str]) -> list[str]:

@@ -12,10 +12,12 @@ from tuf.ngclient import Updater, Urllib3Fetcher
 from urllib3.exceptions import HTTPError
 
 from hushgrid.fleet.directory.charter import Updates
+from hushgrid.market.controls import checked, with_checksum
 from hushgrid.system.files import replace_file, sync_tree
 from hushgrid.updates.plan import METADATA_FOLDER, PLAN_FILE, TARGETS_FOLDER, Plan, root_file
 
 _FIRST_ROOT_FILE = "first-root.json"
+_FIRST_HASH_FILE = "first-root.sha256"
 _NEWEST_FILE = "newest.json"
 _MOST_ROOT_BYTES = 512_000
 _OLD_PLAN = "it offers an older plan than this box has seen"
@@ -72,26 +74,32 @@ class Mirror:
                 self._updater.download_target(listed, str(path))
 
     def _first_root(self, source: Updates) -> bytes:
-        """The charter is believed once. Its key is online, and a thief of that must not choose new keys."""
-        path = self._folder / _FIRST_ROOT_FILE
-        if not path.exists():
+        """The charter is believed once. Its key is online, and a thief of that must not choose new keys.
+
+        The root is kept with its hash. If the two differ, either vouches for what the web server has.
+        """
+        path, hash_path = self._folder / _FIRST_ROOT_FILE, self._folder / _FIRST_HASH_FILE
+        root, noted = _read(path), _read(hash_path)
+        trusted = {_hash_of(root), noted} if root or noted else {source.first_root.encode()}
+        if noted != _hash_of(root):
             url = f"{self._url}/{METADATA_FOLDER}/{root_file(1)}"
             root = Urllib3Fetcher().download_bytes(url, _MOST_ROOT_BYTES)
-            if hashlib.sha256(root).hexdigest() != source.first_root:
-                raise exceptions.UnsignedMetadataError("its keys are not those that the charter names")
+            if _hash_of(root) not in trusted:
+                raise exceptions.UnsignedMetadataError("its keys are not those that the charter named")
             replace_file(path, root)
-        return path.read_bytes()
+            replace_file(hash_path, _hash_of(root))
+        return root
 
     def _never_go_back(self, plan: Plan) -> None:
         """python-tuf does not sync its files, so after a power cut it might take an older plan or key."""
         path = self._folder / _NEWEST_FILE
-        seen = msgspec.json.decode(path.read_bytes(), type=tuple[int, int]) if path.exists() else (0, 0)
+        seen = _newest_in(kept := _read(path))
         offered = Metadata.from_file(str(self._folder / "root.json")).signed.version, plan.number
         if offered < seen:
             raise NoUpdate(f"{self._url}: {_OLD_PLAN}")
-        if offered > seen:
+        if (noted := with_checksum(msgspec.json.encode(offered))) != kept:
             sync_tree(self._folder)
-            replace_file(path, msgspec.json.encode(offered))
+            replace_file(path, noted)
 
     @contextlib.contextmanager
     def _explained(self) -> Iterator[None]:
@@ -100,3 +108,19 @@ class Mirror:
         except tuple(_CAUSES) as error:
             cause = next(words for kind, words in _CAUSES.items() if isinstance(error, kind))
             raise NoUpdate(f"{self._url}: {cause} ({error})") from error
+
+
+def _read(path: Path) -> bytes:
+    return path.read_bytes() if path.exists() else b""
+
+
+def _hash_of(root: bytes) -> bytes:
+    return hashlib.sha256(root).hexdigest().encode()
+
+
+def _newest_in(kept: bytes) -> tuple[int, int]:
+    """A note that is damaged says nothing. Release 0.4.0 wrote it with no checksum."""
+    try:
+        return msgspec.json.decode(checked(kept) or kept, type=tuple[int, int])
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return 0, 0

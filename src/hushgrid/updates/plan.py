@@ -26,6 +26,12 @@ class Plan(msgspec.Struct, frozen=True):
     """By release, for every kind of box."""
     given_to_all: tuple[FileName, ...] = ()
     """Those that have not been taken back since, with the newest last. Plans of 0.3.0 list none."""
+    wheel_sets: dict[FileName, list[list[FileName]]] = msgspec.field(default_factory=dict)
+    """By release: the wheels of each kind of box. A box takes the first set that fits it."""
+
+    def sets_of(self, release: str) -> list[list[str]]:
+        """A release that 0.4.0 added has one set, with the wheels for every kind of box."""
+        return self.wheel_sets.get(release) or ([self.wheels[release]] if release in self.wheels else [])
 
     def release_for(self, host: int) -> str | None:
         """Each release has its own lot. A box that is within a share is within every larger one."""

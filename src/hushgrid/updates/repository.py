@@ -12,6 +12,7 @@ import time
 import zipfile
 from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
+from itertools import chain
 from pathlib import Path
 from typing import Any
 
@@ -124,12 +125,14 @@ class Repository:
         self._signers = new
         return paths
 
-    def add(self, wheels: Sequence[Path]) -> str:
+    def add(self, groups: Sequence[Sequence[Path]]) -> str:
         """Adds hushgrid's wheel and those that it needs. Returns the release's version.
 
+        Each group that has hushgrid is for one kind of box, and the other groups go with each of those.
+        The new sets come after the earlier ones, so no box that has the release gets other wheels.
         Two machines may build a library's wheel with different bytes. The first is kept.
         """
-        release = _release_among(wheels)
+        release = _release_among(wheels := [*chain(*groups)])
         for wheel in wheels:
             name, data = target_of(release, wheel.name), wheel.read_bytes()
             if (listed := self.targets.targets.get(name)) is None:
@@ -137,7 +140,13 @@ class Repository:
             elif wheel.name.startswith("hushgrid-") and listed != TargetFile.from_data(name, data):
                 raise BadInput(f"release {release} has another {wheel.name} already. Raise the version")
         names = sorted({*self.plan.wheels.get(release, ()), *(wheel.name for wheel in wheels)})
-        self.plan = msgspec.structs.replace(self.plan, wheels=self.plan.wheels | {release: names})
+        sets = self.plan.sets_of(release)
+        sets = sets + [each for each in _sets_in(groups) if each not in sets]
+        self.plan = msgspec.structs.replace(
+            self.plan,
+            wheels=self.plan.wheels | {release: names},
+            wheel_sets=self.plan.wheel_sets | {release: sets},
+        )
         return release
 
     def choose(self, release: str, share: float) -> None:
@@ -175,6 +184,15 @@ class Repository:
             metadata.sign(signer, append=True)
         replace_file(self._metadata / name, data := metadata.to_bytes())
         return MetaFile.from_data(body.version, data, ["sha256"])
+
+
+def _sets_in(groups: Sequence[Sequence[Path]]) -> list[list[str]]:
+    """Those with more wheels for one platform come first, since a set with none fits every box."""
+    named = [{wheel.name for wheel in group} for group in groups]
+    kinds = [each for each in named if any(name.startswith("hushgrid-") for name in each)]
+    extras = set[str]().union(*(each for each in named if each not in kinds))
+    sets = (sorted(each | extras) for each in kinds)
+    return sorted(sets, key=lambda names: -sum(not name.endswith("-any.whl") for name in names))
 
 
 def _after(number: int) -> int:

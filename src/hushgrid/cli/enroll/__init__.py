@@ -201,6 +201,7 @@ def _change(arguments: argparse.Namespace) -> int:
         saves = action != "list" or deployment.is_unfinished  # `list` too finishes what was cut short
         if saves and action not in ("recover", "migrate"):
             witnesses.check_against_nodes(deployment)
+            register.put_back_later_fields()
         report = "" if action == "list" else arguments.change(deployment, arguments)
         if action in _TAKE_OTHER_STEPS_FIRST:
             deployment.hold_back()
