@@ -737,6 +737,11 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [RP10](RP10-a-fuse-under-another-title.md) | a column of fuses under another title was ignored | fixed |
 | [TT1](TT1-replayed-sheets-lost-a-kw.md) | sheets that were given again after a restore lost a confirmed kW | fixed |
 | [TT3](TT3-move-in-ignored-the-fuse.md) | `--move-in` ignored the fuse in its file | fixed |
+| [OP2](OP2-going-back-deleted-a-plan.md) | going back to 0.3.1 deleted a plan, shedding, substations and counts of kinds | fixed |
+| [RP6](RP6-a-ledger-at-ipv6-names.md) | ledger members whose names had only IPv6 addresses never started | fixed |
+| [TT5](TT5-number-formats-opened-second-accounts.md) | other formats of a number opened second accounts | fixed |
+| [TT4](TT4-one-kind-of-boxs-wheels-reached-every-box.md) | one kind of box's wheels reached every box | fixed |
+| [TT6](TT6-a-flipped-bit-ended-a-boxs-updates.md) | one flipped bit ended a box's updates | fixed |
 
 ## Suspected, and tried without harm
 

@@ -218,7 +218,7 @@ class Site:
 
     def lose_posts(self) -> None:
         """Both the store's and the coordinator's copy."""
-        for path in (Path(f"{self.ledger_file}.grid"), self.config.data_dir / "posts.grid"):
+        for path in (Path(f"{self.ledger_file}.grid"), *self.config.data_dir.glob("*.grid")):
             path.unlink(missing_ok=True)
 
     def client(self, board: Board, role: str | None = "operator") -> httpx.Client:

@@ -76,7 +76,8 @@ def copy_in(config: NodeConfig) -> FileNotices:
 
 @lru_cache(maxsize=1)
 def _plans_among(posts: tuple[Signed, ...]) -> tuple[Signed, ...]:
-    return tuple(each for each in posts if post_in(each).plan)
+    """A plan may be nominated too, so whatever has since replaced or withdrawn that is kept with it."""
+    return tuple(each for each in posts if post_in(each).kind in ("plans", "nominations"))
 
 
 def _copy_from(config: NodeConfig, kept: bytes) -> Stored:
