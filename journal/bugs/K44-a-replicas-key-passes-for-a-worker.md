@@ -10,6 +10,6 @@ Status: partly fixed
 
 **Cost.** A worker that loses its disk is refused until its line is deleted. The others take its cells meanwhile, and the log says what to do.
 
-**Open.** The first contact is taken on trust, also after the replica loses its `data_dir`. Asking for each key in the config would have stopped every set-up of 0.3.0.
+**Open.** The first contact is taken on trust if the board has not [named the machine's key](KN54-a-first-contact-with-a-worker.md).
 
 **Test.** `test_the_replicas_key_does_not_pass_for_a_remote_workers`.

@@ -77,6 +77,7 @@ They also list some faults that have no file here.
 | [N975](N975-a-far-homes-waits-add-up.md) | a dead home that was two seconds away holds up a clearing for 7.2 s | open |
 | [K43](K43-floods-that-are-not-stopped.md) | a host that floods only hosts was not named | partly fixed |
 | [K44](K44-a-replicas-key-passes-for-a-worker.md) | with remote workers, a replica's key gets the secret of all seals | partly fixed |
+| [KN54](KN54-a-first-contact-with-a-worker.md) | a thief of a replica's key got the secret of all seals, at its first contact with a worker | partly fixed |
 | [K46](K46-a-cut-off-loads-the-brokers.md) | a home that got itself cut off by many loaded their brokers | partly fixed |
 | [K57](K57-a-host-has-only-dead-addresses.md) | a host whose brokers have all been replaced never rejoins | open |
 | [N893](N893-new-homes-count-as-witnesses.md) | homes that had never run stopped a restarted leader | partly fixed |

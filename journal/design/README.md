@@ -70,6 +70,7 @@ today's core. For speed, start with [where the time goes at 400,000 homes](where
 | [The auditor counts homes by their kind](kinds-of-home.md) | A set needs enough owners of each device | |
 | [The board signs how many homes there are of each kind](the-boards-count-of-kinds.md) | Why homes' own claims are not enough | |
 | [The share falls by itself in an outage](the-low-share.md) | Going on through a carrier's outage, and what that gives a cheat | |
+| [Four proposed fixes that were not built](privacy-left-open.md) | A larger blur, a required count of kinds, the low share after a lost log, and a follower's view of hosts | |
 | [Budgets for openings, which cost no interval](budgets.md) | Limits on openings that leak only over days | |
 | [A coarse residual, where it changes nothing](coarse-residual.md) | Rounding the import to hide homes that were left out | |
 

@@ -13,6 +13,10 @@ import tomli_w
 
 from hushgrid.authority.deployment import opened
 from hushgrid.authority.register import Register
+from hushgrid.services.auditor.config import AuditorConfig
+from hushgrid.services.auditor.worker_keys import check_introduction, introduction, workers_key
+from hushgrid.system.errors import Rejected
+from hushgrid.transport.config import load_config
 from tests.authority.accounts import restore
 from tests.authority.enrolled import hushgrid
 from tests.support import eventually
@@ -272,3 +276,16 @@ def test_copies_of_the_machines_folders_run_by_their_units_and_write_a_record(tm
             process.terminate()
         for process in running:
             process.wait()
+
+
+def test_a_replica_takes_no_first_contact_on_trust_from_an_inventorys_worker(tmp_path):
+    assert init(tmp_path, 30_000, at_three_sites())[0] == 0
+    machines = shutil.copytree(tmp_path / "grid/machines", tmp_path / "copies")
+    (folder,) = machines.glob("*/auditor-0")
+    replica = load_config(folder / "node.toml", AuditorConfig)
+    replica.data_dir.mkdir()
+    address = replica.workers[-1]
+    worker = load_config(machines / address.partition(":")[0] / "auditor-worker/node.toml", AuditorConfig)
+    with pytest.raises(Rejected, match="not the one"):
+        check_introduction(introduction(workers_key(tmp_path / "thief"), b"link"), b"link", address, replica)
+    check_introduction(introduction(workers_key(worker.data_dir), b"link"), b"link", address, replica)

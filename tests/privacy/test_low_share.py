@@ -1,6 +1,7 @@
 """The real auditor lets a large fleet's share fall by itself, for a few hours in 30 days."""
 
 import dataclasses
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -14,6 +15,7 @@ from hushgrid.protocol.auditor import census, low_share
 from hushgrid.protocol.auditor.log import Begun, IntervalLog, Spent
 from hushgrid.protocol.record import pack_flags
 from hushgrid_testbed.scenario.plain_sums import plain_fleet
+from hushgrid_testbed.simulator.stores import SharedAuditLog
 from tests.privacy.census_support import (
     A_FIFTH,
     AGENT,
@@ -26,7 +28,7 @@ from tests.privacy.census_support import (
     Market,
     after_a_full_set,
 )
-from tests.protocol.auditor.support import TIMETABLE
+from tests.protocol.auditor.support import TIMETABLE, Replica
 
 COUNTS = tuple((dict.fromkeys(KINDS, 1) | {"meter": 600, "battery": 120}).items())
 COUNTED = dataclasses.replace(FLEET, min_homes=100, homes_with=COUNTS)
@@ -104,6 +106,21 @@ def test_a_new_log_waits_for_a_set_of_three_quarters_and_one_that_the_board_allo
     refusals = [market.refusal(HALF)]
     refusals += [market.next_interval().refusal(each) for each in (HALF, HALF, EVERYONE, HALF)]
     assert refusals == [TOO_FEW, None, TOO_FEW, None, None]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the log counts the hours of the low share"
+)
+def test_a_lost_log_does_not_give_the_used_intervals_back(three_intervals):
+    market = after_a_full_set(TRAITS, COUNTED)
+    for _ in range(3):
+        market.next_interval().refusal(HALF)
+    clock = market.auditor.clock
+    market.auditor = Replica(
+        COUNTED, twin=SimpleNamespace(clock=clock, log=SharedAuditLog(clock.wall, clock.time))
+    )
+    market.next_interval().refusal(EVERYONE)
+    assert market.next_interval().refusal(HALF) == TOO_FEW
 
 
 def test_what_the_board_has_allowed_costs_nothing(three_intervals):

@@ -7,6 +7,7 @@ DIR/ledger/, DIR/auditor-log/ the members of each etcd, if `init` made them
 
 import dataclasses
 import os
+import shutil
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -24,6 +25,7 @@ from hushgrid.fleet.identity import AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE
 from hushgrid.fleet.names import Peer, peer_name
 from hushgrid.ledger.location import LedgerConfig
 from hushgrid.services.auditor.config import AuditorConfig
+from hushgrid.services.auditor.worker_keys import NAMED_FILE, line_naming, workers_key
 from hushgrid.system.addresses import parse_address
 from hushgrid.system.config import read_toml
 from hushgrid.system.errors import BadInput
@@ -35,6 +37,7 @@ _UNITS_FILE = "units"
 _WORKERS_FOLDER = "auditor-worker"
 _OPEN_TO_EVERY_UNIT = 0o755
 """The copy gives a machine's folder's mode to the folder above all units. Each key has a mode of its own."""
+_DATA_FOLDER = "data"
 _WORKERS_FILES = CONFIG_FILE, KEY_FILE, CERTIFICATE_FILE, AUTHORITY_FILE
 
 
@@ -102,6 +105,9 @@ def write_machines(deployment: Deployment, placed: Placed) -> list[str]:
     for old in [*root.glob("*/*"), *root.glob(f"*/{_WORKERS_FOLDER}/*")]:
         if old.is_symlink() or (old.name == _UNITS_FILE and old.parent not in units):
             old.unlink()
+    for old in root.glob(f"*/{_WORKERS_FOLDER}/{_DATA_FOLDER}"):
+        if old.parent / CONFIG_FILE not in links:
+            shutil.rmtree(old)
     for machine, names in units.items():
         machine.mkdir(parents=True, exist_ok=True)
         machine.chmod(_OPEN_TO_EVERY_UNIT)
@@ -188,9 +194,26 @@ def _list_workers(deployment: Deployment, placed: Placed, replica: Peer) -> Iter
     if lacking := [each for each in _WORKERS_FILES if not (folder / each).exists()]:
         for host in sorted(has - had):
             yield f"Copy {', '.join(lacking)} from {name}'s machine to {_WORKERS_FOLDER} on {host}."
+    yield from _name_the_keys(deployment, placed, replica, [it for it in workers if host_of(it) not in had])
     for host in sorted(had - has - {host_of(placed.after.auditors[replica.number])}):
         yield (
             f"{host} works for {name} no more, but has its key. Stop its workers, and delete its folder "
             f"{_WORKERS_FOLDER}. Before the board gives it up, run: hushgrid enroll {deployment.folder} "
             f"renew {name} --new-key"
         )
+
+
+def _name_the_keys(deployment: Deployment, placed: Placed, replica: Peer, new: list[str]) -> Iterator[str]:
+    """Gives each machine of those new workers its key, so that the replica need not trust a first contact."""
+    lines, addresses = [], {address.rpartition(":")[0]: address for address in new}
+    for name, address in addresses.items():
+        machine = deployment.folder / MACHINES_FOLDER / placed.inventory.machine_of(address).address
+        lines.append(line_naming(name, workers_key(machine / _WORKERS_FOLDER / _DATA_FOLDER)))
+    if not lines:
+        return
+    if (folder := deployment.folders.of_node(replica)).exists():
+        earlier = path.read_text().splitlines() if (path := folder / NAMED_FILE).exists() else []
+        others = [line for line in earlier if line.partition(" ")[0] not in addresses]
+        replace_file(path, "".join(f"{line}\n" for line in others + lines).encode())
+    for line in lines if any(placed.before.workers) or not folder.exists() else ():
+        yield f"Before that restart, add this line to the file {NAMED_FILE} of {peer_name(replica)}: {line}"

@@ -228,7 +228,7 @@ class ReplicaRuntime(Runtime):
         worker.silent_s = 0.0
         match said:
             case w.Introduction():
-                check_introduction(said, worker.link.binding, worker.address, self._config.data_dir)
+                check_introduction(said, worker.link.binding, worker.address, self._config)
                 worker.is_introduced = True
                 self._give_cells(number, self.membership.fleet.version)
             case _ if worker.address and not worker.is_introduced:

@@ -36,7 +36,7 @@ from hushgrid.protocol.auditor.auditor import KEYS_AT_ONCE, newest_few
 from hushgrid.protocol.auditor.proofs import Proofs, Secrets
 from hushgrid.protocol.auditor.receipts import check_receipts
 from hushgrid.services.auditor.config import AuditorConfig
-from hushgrid.services.auditor.worker_keys import introduction, workers_key
+from hushgrid.services.auditor.worker_keys import NAMED_FILE, introduction, line_naming, workers_key
 from hushgrid.services.proof_tables import make_proof_tables
 from hushgrid.system.errors import BadInput, Rejected
 from hushgrid.system.files import Watch
@@ -116,6 +116,8 @@ class Worker(BetweenServers):
         self._keys_watch = Watch(config.keys / KEY_FILE, config.keys / CERTIFICATE_FILE)
         self._identity = _identity_of(config)
         self._own_key = None if self._is_local else workers_key(config.data_dir)
+        if self._own_key:
+            log.info("its line for the replica's %s is: %s", NAMED_FILE, line_naming("HOST", self._own_key))
         self._acceptor = Acceptor(self, listener, config.limits, self._new_link)
         self._replica: Link | None = None
         self._concentrators: dict[Peer, Link] = {}
