@@ -8,7 +8,7 @@ Status: fixed
 
 **Cause.** A lost link counted only once the readings were `silent_after_s` old, and a lost broker not at all.
 
-**Fix.** A generator that is cut off at a gate confirms nothing. After a quarter of an interval, or once its readings have stopped, it is bid at zero. A home's device that is cut off for as long is bid as fixed load.
+**Fix.** A generator that is cut off at a gate confirms nothing. After a quarter of an interval, or once its readings have stopped, it is bid at zero. A home's device that is cut off for as long is bid at its last reading, and is told that if it comes back.
 
 **Test.** `test_one_that_can_not_be_reached_is_not_counted_and_is_reported_until_it_is_back` in `tests/devices/test_tripped_generators.py`.
 

@@ -100,6 +100,9 @@ They also list some faults that have no file here.
 | [N894](N894-a-huge-batch-takes-the-cover.md) | a huge batch of new homes left the others with no cover | partly fixed |
 | [KN3](KN3-a-forgotten-home-with-an-expired-invitation.md) | a forgotten home could not join again once its invitation had expired | partly fixed |
 | [KN8](KN8-total-only-meter-at-a-low-voltage.md) | a meter with only a total let a phase be overloaded at a low voltage | partly fixed |
+| [KN9](KN9-a-device-counts-twice.md) | a device that `includes` lacked was counted twice | partly fixed |
+| [KN13](KN13-car-stopped-by-card.md) | a car that was stopped by card started again | partly fixed |
+| [KN27](KN27-damaged-parquet-footer.md) | a Parquet file with a damaged footer was cleared | partly fixed |
 
 ## Closed
 
@@ -743,6 +746,22 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [TT5](TT5-number-formats-opened-second-accounts.md) | other formats of a number opened second accounts | fixed |
 | [TT4](TT4-one-kind-of-boxs-wheels-reached-every-box.md) | one kind of box's wheels reached every box | fixed |
 | [TT6](TT6-a-flipped-bit-ended-a-boxs-updates.md) | one flipped bit ended a box's updates | fixed |
+| [KN11](KN11-outage-with-no-ramp.md) | an outage had no ramp without a report, or on a file gateway | fixed |
+| [PG2](PG2-second-outage-replaces-the-first.md) | a second outage replaced the first without a word | fixed |
+| [KN14](KN14-probe-is-not-bid.md) | curtailed panels gave more than was bid | fixed |
+| [TD4](TD4-undated-parquet-is-cleared.md) | Parquet with no `interval` was cleared without `unchecked` | fixed |
+| [TD6](TD6-panels-pass-the-rating.md) | panels gave more than the rating that they were cut to | fixed |
+| [TD7](TD7-panels-flap-over-the-envelope.md) | panels with no `available_kw` flapped over the envelope | fixed |
+| [TD8](TD8-paused-car-is-cut-again.md) | a car with no setpoint was cut again for each cut | fixed |
+| [TD10](TD10-rounded-limit-hides-the-sun.md) | an inverter with a limit in whole percents lost its sun | fixed |
+| [PG12](PG12-event-promises-a-saving.md) | an event promised a saving that did not come | fixed |
+| [PG13](PG13-battery-with-no-room.md) | a battery with no room was said to wait for its price | fixed |
+| [PG14](PG14-threshold-lacks-the-fee.md) | a battery's threshold lacked the fee | fixed |
+| [PG15](PG15-full-car-is-held-back.md) | a full car was said to be held back | fixed |
+| [PG16](PG16-choice-in-an-outage.md) | a choice in an outage was not named | fixed |
+| [PG17](PG17-car-after-a-full-one.md) | a car that followed a full one charged flat out | fixed |
+| [PG18](PG18-stopped-sums-rise.md) | sums that had stopped rose once more | fixed |
+| [PG19](PG19-narrow-phone.md) | the home's page did not fit 320 px | fixed |
 
 ## Suspected, and tried without harm
 

@@ -22,6 +22,12 @@ The same row, priced at the engine's cost, lets an island keep an engine that wo
 
 An engine below `min_kw` is the exception: in a stale interval it goes on through that range, since its owner has forbidden it to stay there.
 
+## The campaign
+
+`tests/devices/test_campaigns.py` plays an engine through its real Modbus adapter, and a house with a meter whose readings come apart. It judges by the machine and the ledger.
+Its first 50 seeds found two more bugs, both mended. An engine that had stopped by the next gate was not reported if its state was `off`, as after a lost disk or before an outage.
+And notes from before its loading let a stopped engine be started again. A house that restarts at a full fuse assumes the worst of its phases for a minute, and the judge allows that.
+
 ## Wrong guesses
 
 - Letting the household's tick see a stopped engine is too late. The Modbus adapter reads and writes in one go, so the port itself must change the command.

@@ -11,5 +11,9 @@
 | Four tests in `test_phases.py` expected the whole 25 A with a meter of totals | The car gets what its phase has left | The same, less the margin of 2.5 A. None may pass the fuse, as before |
 | Two tests of a second load in `test_measured_limits.py` | A second load is seen | The same, with that load larger by the margin, so that the fuse is still passed |
 | `test_a_cut_is_not_scaled_up_for_a_car_with_a_ceiling` looked at the last second | The car is not stopped | It looks at the mean of four minutes. Just under its least current, a car rests for the interval's last seconds |
+| The case `no report` in `tests/console/test_generators.py` expected no ramp | An outage is listed until its ramp is over | The same, with an hour's ramp. No ramp was KN11 |
+| `as_parquet` in `test_damaged_bid_files.py` wrote no `interval` | Parquet needs page checksums | The same, with that column. Clearing it without was TD4 |
+| `card_at` in `test_home_words.py` made a status by hand | A card says why | The same words, from the agent's own `decided` |
+| The car on two phases of three, in `test_a_car_gets_what_its_phase_has_left_on_however_many_phases`, was charging before the agent started | It gets what its phase has left | It now comes after the meter's first reading. Before, TD8 stopped it for a second, which showed the rest of the house. Without that, one that is already charging keeps 21.9 of 25 A |
 
 `Plant` in `tests/devices/engines.py` now gives `dispatch` the shortage, as a host does.

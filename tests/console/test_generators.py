@@ -44,7 +44,7 @@ def test_a_viewer_gets_each_units_state_until_its_report_is_old(site):
     assert f'hushgrid_generator_headroom_kw{{generator="{HOMES}"}} 2000' in metrics
 
 
-@pytest.mark.parametrize(("agent", "out_from"), [(HOMES, 8), (HOMES + 2, 4)], ids=["a ramp", "no report"])
+@pytest.mark.parametrize(("agent", "out_from"), [(HOMES, 8), (HOMES + 2, 16)], ids=["a ramp", "no report"])
 def test_an_outage_is_listed_until_its_ramp_is_over_even_if_every_post_is_lost(site, agent, out_from):
     post(site, (f"generators/{agent}", at(site, 4)))
     assert shown(site)[agent]["outage"]["recorded"] is False

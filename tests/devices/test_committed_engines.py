@@ -182,3 +182,16 @@ def test_one_that_is_paused_is_counted_only_once_it_has_shown_what_it_does_by_it
     plant.run(3, 300.0)
     assert plant.scheduled_kw[-3:] == [0, by_itself_kw, by_itself_kw]
     assert plant.alarms[-3:] == [True, bool(by_itself_kw), False]
+
+
+@pytest.mark.parametrize("has_stopped", [False, True])
+def test_notes_from_before_its_loading_neither_stop_it_nor_start_it_again(has_stopped):
+    plant = starting()
+    old = dict(plant.kept)
+    plant.run(2, 900.0)
+    plant.kept, plant.machine.is_broken = old, has_stopped
+    plant.machine.step(True, 3000, 1)
+    plant.restart_and_take_up()
+    assert plant.told == ((0, False) if has_stopped else (3000, True))
+    plant.run(1, 900.0)
+    assert plant.alarms[-1] == has_stopped

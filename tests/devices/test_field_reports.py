@@ -54,7 +54,11 @@ class PlayedGarage(Garage):
         return {"status": "Accepted" if is_taken else "Rejected"}
 
     def start(self):
-        facts = {"meterStart": 1000 * self.register_kwh, "timestamp": self.session.clock.tell_time()}
+        facts = {
+            "meterStart": 1000 * self.register_kwh,
+            "timestamp": self.session.clock.tell_time(),
+            "idTag": "first",
+        }
         self.transaction = self.charger.answer("StartTransaction", facts)["transactionId"]
         self.say("Charging")
 
@@ -197,6 +201,20 @@ def test_but_not_one_that_its_owner_has_ended(garage, told_kw, reason, status):
     garage.say(status)
     garage.tell(None, after_s=300)
     assert (garage.needed_kwh, garage.starts_asked) == (0, 0)
+
+
+@pytest.mark.parametrize(
+    ("shown", "named", "starts"),
+    [(None, "other", 0), ("first", "first", 0), (None, "first", 1), ("next door", "first", 1)],
+)
+def test_a_stop_at_zero_is_its_owners_if_a_card_was_shown_or_another_is_named(garage, shown, named, starts):
+    garage.tell(0)
+    if shown:
+        garage.charger.answer("Authorize", {"idTag": shown})
+    garage.stop(reason="Local", idTag=named)
+    garage.say("Finishing")
+    garage.tell(3.68, after_s=300)
+    assert garage.starts_asked == starts
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a charger that stops at 0 A may say the same")

@@ -2,6 +2,7 @@
 
 import random
 from dataclasses import replace
+from functools import partial
 
 import pytest
 
@@ -20,7 +21,7 @@ from tests.devices.simulated_home import (
     heat_pump,
     inverter,
 )
-from tests.devices.whole_house import House, modal_battery
+from tests.devices.whole_house import House, modal_battery, wallbox
 
 GENERATOR = {"kind": "generator", "max_kw": 9, "ramp_kw_per_min": 30, "cost": {"a": 1, "b": 50}}
 MISBEHAVING = {
@@ -202,10 +203,60 @@ def test_such_a_car_does_not_keep_stopping_to_spare_the_fuse(car_every_s):
     assert min(min(interval.devices_kw) for interval in later) == pytest.approx(11.04)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the energy of a probe is not bid")
 def test_panels_that_are_held_give_just_what_is_counted():
     home = SimulatedHome(includes=[], solar=inverter(5))
     assert worst_kw(home.run(NEGATIVE, 3)[1:]) < 0.01
+
+
+def test_one_that_the_file_leaves_out_is_counted_once_from_its_second_step():
+    home = SimulatedHome(behind_meter=["car", "solar"], includes=["solar"], car=charger(), solar=inverter(2))
+    intervals = [interval for price in [DEAR, CHEAP] * 3 for interval in home.run(price)]
+    assert worst_kw(intervals[3:]) < 0.05 and 'includes = ["solar", "car"]' in home.shown("base")
+    home.restart()
+    assert worst_kw(home.run(CHEAP, 2)) < 0.05 and "moves with car" in home.shown("base")
+
+
+def test_a_battery_that_is_cut_as_the_house_draws_more_is_not_thought_to_have_left_the_meter():
+    home = SimulatedHome(1, 7, behind_meter=["battery"], includes=[], battery=battery())
+    for price in DEAR, 60, DEAR, CHEAP, CHEAP:
+        home.run(price)
+    for _ in range(6):
+        home.run(CHEAP, at={25: partial(setattr, home, "load_kw", home.load_kw + 0.9)})
+        assert 'includes = ["battery"]' in home.shown("base")
+
+
+def test_a_kettle_that_once_starts_with_the_car_does_not_put_that_behind_the_meter():
+    home = SimulatedHome(includes=[], it=charger(phases=1))
+    home.run(DEAR)
+    kettle = {0: partial(setattr, home, "load_kw", 4.2), 30: partial(setattr, home, "load_kw", 0.5)}
+    for _ in range(2):
+        home.run(CHEAP, at=kettle)
+        assert not home.shown("base")
+        home.run(DEAR)
+
+
+@pytest.mark.parametrize("loss", ["lose_link", "lose_broker"])
+def test_no_price_is_counted_on_to_move_a_device_that_can_not_be_reached(loss):
+    home = SimulatedHome(includes=[], it=battery())
+    home.run(CHEAP)
+    home.devices["it"].is_online = False
+    getattr(home.ports["it"], loss)("silent: it is lost")
+    home.run(CHEAP)
+    assert worst_kw(home.run(DEAR)) < 0.05 and home.ports["it"].command.setpoint_kw == 5
+
+
+def test_an_inverter_that_rounds_its_limit_down_is_still_known_to_have_its_sun():
+    solar = inverter(8, does=lambda kw: min(kw, 10) // 0.1 * 0.1)
+    solar.table["peak_kw"] = 10
+    home = SimulatedHome(0.39, terms=replace(NO_TERMS, fee=150.0), includes=[], solar=solar)
+    assert home.run(-50.0, 3)[-1].devices_kw[5] > -0.4 and home.run(100.0)[0].error_kw < 0.05
+
+
+def test_a_paused_car_keeps_the_room_that_is_there_all_along():
+    house = House(25, inside=[], car=wallbox(reports_every_s=2))
+    house.ports["car"].paused = True
+    (interval,) = house.run(CHEAP, at={100: house.switch(3), 105: house.switch(-3)})
+    assert min(interval.devices_kw[90:]) == pytest.approx(20 * 0.23, abs=0.05)
 
 
 def busy_house(seed):
@@ -249,6 +300,7 @@ def test_in_a_busy_house_no_device_is_blamed(seed, monkeypatch):
     for price in [CHEAP, 60, DEAR, NEGATIVE, 100, 140] * 3:
         home.run(price, at=at)
         assert not any("does not follow" in home.shown(name) for name in home.devices)
+        assert "moves with" not in home.shown("base")
 
 
 @pytest.mark.parametrize("rise_kw", [9, 0.6], ids=["quick", "slow"])

@@ -2,6 +2,7 @@
 
 import math
 
+import numpy as np
 import pytest
 
 from hushgrid.devices.adapters.settings import parse_device
@@ -53,6 +54,22 @@ def test_under_a_relief_they_rise_only_if_the_record_counts_on_all_their_sun(bid
     )
     (interval,) = home.run(CHEAP, at={20: lambda: panels.readings.update(available_kw=5.5)})
     assert interval.devices_kw[21:] == pytest.approx([-given_kw] * 39)
+
+
+def test_they_rise_no_further_than_their_homes_rating():
+    panels = Panels({"kind": "solar", "peak_kw": 10}, {"available_kw": 10.0})
+    home = SimulatedHome(includes=[], solar=panels)
+    home.household._rating_of = np.full(1, 6.0).take
+    assert all(interval.error_kw < 0.01 and interval.house_kw[-1] == -6 for interval in home.run(CHEAP, 2))
+
+
+def test_with_no_word_of_their_sun_they_stay_within_the_envelope():
+    panels = Panels({"kind": "solar", "peak_kw": 10}, {"available_kw": 9.0})
+    home = SimulatedHome(terms=envelope(4.0), includes=[], solar=panels)
+    home.run(CHEAP)
+    report = home.ports["solar"].report
+    home.ports["solar"].report = lambda name, value: name == "available_kw" or report(name, value)
+    assert min(kw for interval in home.run(CHEAP, 13) for kw in interval.devices_kw) == pytest.approx(-4)
 
 
 @pytest.mark.processes

@@ -14,41 +14,13 @@ from hushgrid.services.home.first_file import first_file
 from hushgrid.system.errors import BadInput
 from hushgrid_testbed.sunspec import SimulatedHybrid
 from hushgrid_testbed.wallbox import Wallbox
-from tests.devices.simulated_home import CHEAP, DEAR, SimulatedHome, battery, charger, heat_pump, inverter
+from tests.devices.phased_home import KW_PER_AMP, LateHome, PhasedHome, with_phases
+from tests.devices.simulated_home import CHEAP, DEAR, battery, charger, heat_pump, inverter
 from tests.devices.site import PASSWORD, TOPIC, Site, car, sunspec
 from tests.support import eventually
 
-KW_PER_AMP = 0.23
 FUSE = "main_fuse = { amps = 25, phases = 3 }"
 MOST_AMPS = 25.01
-
-
-class PhasedHome(SimulatedHome):
-    """It has 3 x 25 A. `wired` has each device's phases, and `readings` are those that its meter gives."""
-
-    fuse = Fuse(25, 3)
-
-    def __init__(self, house_amps, wired, readings=(), **devices):
-        self.house_amps, self._wired, self._readings, self.seen = house_amps, wired, readings, []
-        super().__init__(behind_meter=[*devices], includes=[*devices], **devices)
-        del self.seen[0]  # the agent had yet to run
-
-    def amps(self):
-        amps = list(self.house_amps)
-        for name, phases in self._wired.items():
-            for phase in phases:
-                amps[phase] += self.devices[name].power_kw / len(phases) / KW_PER_AMP
-        return amps
-
-    def _second(self, left_s):
-        self.load_kw = KW_PER_AMP * sum(self.house_amps)
-        self.household.tick, tick = lambda: None, self.household.tick
-        super()._second(left_s)
-        for name, amps in zip(self._readings, self.amps(), strict=False):
-            self.ports["base"].report(name, abs(amps) if name in PHASE_AMPS else amps * KW_PER_AMP)
-        self.seen.append(max(map(abs, self.amps())))
-        self.household.tick = tick
-        tick()
 
 
 def strong_charger(phases, **how):
@@ -57,16 +29,14 @@ def strong_charger(phases, **how):
     return device
 
 
-def with_phases(device, phases):
-    device.table["phases"] = phases
-    return device
-
-
 @pytest.mark.parametrize("readings", [(), PHASE_AMPS, PHASE_KW])
 @pytest.mark.parametrize(("chargers", "cars"), [(1, 1), (3, 3), (3, 1), (3, 2)])
 def test_a_car_gets_what_its_phase_has_left_on_however_many_phases(chargers, cars, readings):
     device = strong_charger(chargers, does=lambda told_kw: told_kw * cars / chargers)
+    device.readings["needed_kwh"] *= cars != 2  # currents can't show the house beside two phases of three
     home = PhasedHome([5, 0, 0], {"car": range(cars)}, readings, car=device)
+    device.readings["needed_kwh"] = 20
+    home.ports["car"].report("needed_kwh", 20)
     *_, last = home.run(CHEAP, 18)
     assert max(home.seen) <= MOST_AMPS
     margin_amps = 2.5 * (readings != PHASE_AMPS)
@@ -119,25 +89,6 @@ def test_currents_that_cannot_be_right_give_way_to_the_safe_rule(wrong):
         home.ports["base"].report(name, wrong)
     home.run(CHEAP)
     assert 22 < max(home.seen) <= MOST_AMPS
-
-
-class LateHome(PhasedHome):
-    """Its meter is read every 4 s. Each reading comes as many seconds later as `late_s` says."""
-
-    def __init__(self, late_s, *arguments, **devices):
-        self._late_s, self._on_their_way = dict(zip(("power_kw", *PHASE_AMPS), late_s, strict=True)), []
-        super().__init__(*arguments, **devices)
-
-    def _read_meter(self):
-        if self.now % 4 == 1:
-            values = KW_PER_AMP * sum(self.amps()), *map(abs, self.amps())
-            self._on_their_way += [
-                (self.now + s, name, value)
-                for (name, s), value in zip(self._late_s.items(), values, strict=True)
-            ]
-        for at, name, value in self._on_their_way:
-            if at == self.now:
-                self.ports["base"].report(name, value)
 
 
 LATE_S = [(0, 1, 1, 1), (1, 0, 0, 0), (0, 0, 1, 2), (1, 2, 0, 1), (0, 3, 3, 3)]

@@ -99,17 +99,18 @@ class Station:
         return told["setpoint_kw"] if told.get("run") else 0.0
 
 
-def order(page, label: str) -> None:
+def order(page, label: str, asks: str = "") -> None:
     page.press(label)
+    assert asks in page.browser.switch_to.alert.text
     page.browser.switch_to.alert.accept()
 
 
-def plan_an_outage(page, in_s: int) -> int:
+def plan_an_outage(page, in_s: int, asks: str = "") -> int:
     """Returns its time."""
     starts_at = int(time.time()) + in_s
     local = datetime.datetime.fromtimestamp(starts_at).isoformat()
     page.run("document.forms['plan-outage'].out_at.value = arguments[0]", local)
-    order(page, "Ramp down and take out")
+    order(page, "Ramp down and take out", asks)
     return starts_at
 
 
@@ -143,7 +144,8 @@ def test_they_start_and_are_shown_and_one_ramps_down_and_out_at_a_set_time(tmp_p
         assert station.outage() == later
         page.shows("#state", "Fresh")
         eventually(lambda: station.generator()["units"])
-        plan_an_outage(page, 3 * PERIOD_S)
+        page.shows("#outages", "Mill Lane ramps down from")
+        plan_an_outage(page, 3 * PERIOD_S, asks="and so cancel its outage from")
         eventually(lambda: station.outage() != later)
         outage = station.outage()
 

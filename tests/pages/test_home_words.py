@@ -3,13 +3,14 @@
 import pytest
 
 from hushgrid.devices.adapters.port import Command, Port
+from hushgrid.devices.decisions import Decision, decided
 from hushgrid.devices.household import Household
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
 from hushgrid.devices.models.heat_pump import HeatPump
 from hushgrid.devices.models.modal_battery import ModalBattery
-from hushgrid.devices.models.model import Outlook, power_at
+from hushgrid.devices.models.model import Outlook, Segment, power_at
 from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.models.water_heater import WaterHeater
 from hushgrid.devices.reports import DeviceStatus, HouseholdStatus
@@ -32,7 +33,9 @@ NOON = 1_799_409_600.0
 def card_at(price: float, port: Port, reading: dict) -> str:
     """Returns the card of a device that bid from this reading, and was given its power at this price."""
     bid = [tuple(map(float, segment)) for segment in port.model.bid(reading, Outlook(1 / 12, 100, 112))]
-    household = HouseholdStatus(7, "hash", price, 0, {"it": DeviceStatus(bid, power_at(bid, price), None)})
+    segments, told_kw = [Segment(*each) for each in bid], power_at(bid, price)
+    status = DeviceStatus(bid, told_kw, None, decision=decided(segments, segments, told_kw, price, 0.0))
+    household = HouseholdStatus(7, "hash", price, 0, {"it": status})
     return device_card(HomeStatus(household, Traffic(Sent(), 0, 0), None, currency="GBP"), "it", port, [])
 
 
@@ -84,7 +87,7 @@ def test_a_card_says_what_its_device_does_and_why(model, reading, price, words):
 
 
 def test_a_battery_that_may_not_export_says_why_it_rests_while_power_is_dear():
-    status = DeviceStatus([(5.0, 0.0, 90.0, 90.0)], 0.0, None)
+    status = DeviceStatus([(5.0, 0.0, 90.0, 90.0)], 0.0, None, decision=Decision("price", 90.0))
     seen = Seen(ModalBattery(10, 5), status, {"power_kw": 0, "soc_percent": 60})
     assert "only your own home" in why(seen, Tariff("GBP", 0, 100, 112), has_a_price=True)
 

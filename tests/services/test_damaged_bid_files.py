@@ -174,7 +174,8 @@ def test_a_flipped_digit_in_a_file_with_no_checks_gives_nobody_another_bid(tmp_p
 
 def as_parquet(folder, **options):
     text = file_of(ORDERS["by agent"]).removesuffix("end\n")
-    pq.write_table(pyarrow.csv.read_csv(pa.BufferReader(text.encode())), folder / "bids.parquet", **options)
+    table = pyarrow.csv.read_csv(pa.BufferReader(text.encode()))
+    pq.write_table(table.append_column("interval", [[3] * len(table)]), folder / "bids.parquet", **options)
     return folder / "bids.parquet"
 
 
@@ -186,3 +187,24 @@ def test_parquet_is_refused_by_name_unless_its_pages_have_checksums(tmp_path, op
     as_parquet(tmp_path, write_page_checksum=has_checksums, **options)
     assert len(FileGateway(tmp_path).bids(3, AGENTS).unsound_agents()) == (0 if has_checksums else 4)
     assert has_checksums or "its pages have no checksums" in (tmp_path / "problems.txt").read_text()
+
+
+def test_parquet_that_names_no_intervals_is_refused_although_its_pages_have_checksums(tmp_path):
+    table = pq.read_table(path := as_parquet(tmp_path)).drop_columns("interval")
+    pq.write_table(table, path, write_page_checksum=True)
+    assert len(FileGateway(tmp_path).bids(3, AGENTS).unsound_agents()) == 4
+    assert "column interval is missing" in (tmp_path / "problems.txt").read_text()
+
+
+def test_no_flipped_bit_in_a_parquet_footer_changes_a_bid(tmp_path):
+    whole = (path := as_parquet(tmp_path, write_page_checksum=True, store_schema=False)).read_bytes()
+    right, refused = read_table(path), 0
+    for at in range(len(whole) - 8 - int.from_bytes(whole[-8:-4], "little"), len(whole)):
+        path.write_bytes(whole[:at] + bytes([whole[at] ^ 8]) + whole[at + 1 :])
+        try:
+            table = read_table(path)
+        except BadInput:
+            refused += 1
+        else:
+            assert table.intervals is None or table.bids.to_bytes() == right.bids.to_bytes()
+    assert refused > 100

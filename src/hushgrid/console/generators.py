@@ -13,6 +13,7 @@ from hushgrid.console.replies import refusals
 from hushgrid.console.views import ControlsState, View
 from hushgrid.market.controls import Order
 from hushgrid.market.outages import Outage
+from hushgrid.market.outlook import HOUR
 from hushgrid.market.timetable import NOMINAL_PERIOD_S
 from hushgrid.protocol.messages import Unit
 
@@ -133,10 +134,13 @@ def _first_interval(board: Board, starts_at: AwareDatetime | Literal["now"]) -> 
 
 
 def _ramp_intervals(board: Board, agent: int) -> int:
-    """Returns how many its slowest unit needs from full output, with one to spare. Any report will do."""
+    """Returns how many its slowest unit needs from full output, with one to spare. Any report will do.
+
+    With none it gets an hour, which costs a quicker one only the wait.
+    """
     heard = board.report.units.get(agent) if board.report else None
     if heard is None or not heard.units:
-        return 0
+        return HOUR
     period_s = board.timetable.period_s or NOMINAL_PERIOD_S
     return 1 + math.ceil(_RAMP_SLACK * max(unit.ramp_down_s for unit in heard.units) / period_s)
 

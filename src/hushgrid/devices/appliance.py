@@ -14,6 +14,7 @@ import numpy as np
 
 from hushgrid.devices import engine_states, lessons
 from hushgrid.devices.adapters.port import Command, DeviceProblem, Port
+from hushgrid.devices.decisions import Decision
 from hushgrid.devices.following import (
     USUAL_ERROR,
     Build,
@@ -82,6 +83,8 @@ class Appliance:
     """Why its model could not bid."""
     paused: bool = False
     held_kw: float | None = None
+    decision: Decision | None = None
+    """Why it got its last fresh setpoint, unless that was taken up late."""
     is_resumed: bool = False
     """Its setpoint was taken up late, as after a restart, so `bid` is not the one that it came from."""
     narrowed: list[Segment] | None = None
@@ -90,6 +93,8 @@ class Appliance:
     """Of a generator whose limits are narrowed, or has left its power behind, in a shortage or a surplus."""
     may_hold_kw: float = 0.0
     """Of a car that bids nothing, since others would leave it too little. It may still hold this much."""
+    probed_share: float = 0.0
+    """Of the interval, for panels whose sun is probed."""
     may_export: bool = True
     """It is false for a battery whose exports another battery in its home would store."""
     response: Response = field(default_factory=Response)
@@ -117,7 +122,7 @@ class Appliance:
     is_just_let_go: bool = False
     """It is a generator that was steered until this gate. Nobody knows yet what its own default does."""
     has_left_its_line: bool = False
-    """It is a generator that was let go, and ended the last interval far from what it was bid at."""
+    """It is a generator that was let go, or has stopped, and ended the last interval far from its line."""
     is_out: bool = False
     """It is a generator that the newest record lists as out."""
     is_ramping_out: bool = False
@@ -167,12 +172,13 @@ class Appliance:
         is_off_its_line = self.response.strays or self.response.was_far_off or self.has_left_its_line
         return bool(self.problem or self.port.cut_off or is_off_its_line or self.is_just_let_go)
 
-    def note_its_freedom(self) -> None:
+    def check_its_line(self) -> None:
         """Call at a gate, while a generator still has the bid and the setpoint of the last interval."""
         was_let_go, line_kw = self.held_kw is None, float(limits_kw(self.bid_or_guess)[0])
         self.is_just_let_go = self.is_let_go and not was_let_go and not self.is_switched_off
         seen = Seen(line_kw, line_kw, line_kw, self.port.fixed_kw())
-        self.has_left_its_line = self.is_let_go and was_let_go and seen.is_far_off
+        has_stopped = self.state is not None and self.state.is_at_rest and (self.held_kw or 0.0) < 0
+        self.has_left_its_line = has_stopped or (self.is_let_go and was_let_go and seen.is_far_off)
 
     def unreached(self, allowed_s: float) -> str | None:
         """Says so if it has been cut off for longer than that, or is a generator whose readings have stopped.
@@ -197,6 +203,11 @@ class Appliance:
     def is_an_idle_car(self) -> bool:
         is_a_car = isinstance(self.port.model, Car)
         return is_a_car and self.port.latest("needed_kwh") == 0 and is_near(self.port.fixed_kw(), 0.0)
+
+    @property
+    def has_lost_its_car(self) -> bool:
+        """It is a charger that was let go for a problem, and whose car has left since."""
+        return self.problem is not None and not self.paused and self.stays_judged != self.port.stays_ended
 
     @property
     def has_shown_its_power(self) -> bool:
@@ -340,6 +351,20 @@ class Appliance:
         if isinstance(engine := self.port.model, Engine):
             least_kw = min(least_kw, -float(engine.min_kw) * self.is_on)
         return least_kw, most_kw
+
+    def with_its_probe(self, bid: list[Segment], period_s: float) -> list[Segment]:
+        """Returns the bid of panels with the energy of their probe, which they give however they are held."""
+        self.probed_share = 0.0 if self.port.sun is None else self.port.sun.probed_share(period_s)
+        return [each._replace(p_max_kw=self.probed_share * each.p_min_kw) for each in bid]
+
+    def between_probes_kw(self, mean_kw: float) -> float:
+        """Returns the power at which it comes to that mean."""
+        if not self.probed_share:
+            return mean_kw
+        sun_kw = float(limits_kw(self.own_bid)[0])
+        if sun_kw > mean_kw + SAME_KW:  # after a restart, a limit hides its sun
+            sun_kw = -self.port.rated_kw
+        return min(0.0, (mean_kw - self.probed_share * sun_kw) / (1 - self.probed_share))
 
     def to_tell_kw(self, power_kw: float) -> float:
         """The command at which it draws that power."""

@@ -3,8 +3,8 @@
 Rules:
 - A device with a problem is bid as fixed load, left to its own default, and reported. It spoils no other bid.
 - So is every device while its owner has paused the home. Outside a peak event, nobody can tell.
-- A device that can't be reached has a problem. If it is a generator, nothing is counted of it. Nor
-  is anything of an engine in the interval in which it is let go.
+- No price moves a device that can't be reached: it is bid at its last reading, and gets that if it is back.
+  Nothing is counted of such a generator, or of an engine in the interval in which it is let go.
 - A device is bid at no more than it has shown that it does (`following`), and a meter at what is left of its
   reading after the devices that it includes (`metering`).
 - At any price the devices keep the main fuse (`phases`) and the envelope, at every instant (`limits`).
@@ -81,6 +81,7 @@ class Bidder:
         fuse: Fuse | None,
     ) -> None:
         self.devices = [Appliance.recalled(name, port) for name, port in ports.items()]
+        self._period_s = period_s
         self.settle_s = max(_LEAST_SETTLE_S, period_s / 4)
         """How long a device may take to follow a command."""
         self.lag_s = min(_LONGEST_LAG_S, period_s / 4)
@@ -238,7 +239,7 @@ class Bidder:
             device.problem = str(problem)
         device.paused = device.port.paused and not device.is_meter
         if is_new_interval and device.is_a_generator:
-            device.note_its_freedom()
+            device.check_its_line()
         if is_new_interval and device.judge(self.settle_s):
             with suppress(DeviceProblem):
                 device.own_bid = self._own_bid(device, outlook)
@@ -261,13 +262,15 @@ class Bidder:
         if device.is_unsteered:
             return [fixed(device.port.fixed_kw())]
         least_kw, most_kw = device.shown_limits_kw(bid)
+        if device.unreached(self.settle_s) and not device.is_meter:
+            return [fixed(float(np.clip(device.port.fixed_kw(), *limits_kw(capped(bid, least_kw, most_kw)))))]
         if self.blind_meters():
             most_kw = min(most_kw, max(0.0, float(limits_kw(bid)[0])))
         return capped(bid, least_kw, most_kw)
 
     def _own_bid(self, device: Appliance, outlook: Outlook) -> list[Segment]:
         """A generator's prices are its owner's. The others' follow the outlook, which a spike widens."""
-        if not device.is_meter and (problem := device.unreached(self.settle_s)):
+        if device.is_a_generator and (problem := device.unreached(self.settle_s)):
             raise DeviceProblem(problem)
         if isinstance(device.port.model, Car):
             planned_kw = self._to_plan_on_kw(device, float(outlook.import_kw))
@@ -279,6 +282,8 @@ class Bidder:
         bid = device.model_bid(outlook)
         if isinstance(device.port.model, Generator):
             return bid
+        if device.port.sun:
+            bid = device.with_its_probe(bid, self._period_s)
         if _must_show_its_power(device, outlook) or (self._takes_turns(device) and limits_kw(bid)[0] > 0):
             bid = [segment._replace(p_min_kw=segment.p_max_kw) for segment in bid]
         floor, cap = self._limits

@@ -89,7 +89,8 @@ class Commander:
         if self.orders.is_exact:
             return {device: Steering(power_kw) for device, power_kw in self.orders.wanted_kw.items()}
         self._full_tanks.update(device for device in self.orders.wanted_kw if device.is_a_full_tank(now))
-        wanted_kw = {**self.orders.wanted_kw, **dict.fromkeys(self._full_tanks, 0.0)}
+        wanted_kw = {device: device.between_probes_kw(kw) for device, kw in self.orders.wanted_kw.items()}
+        wanted_kw |= dict.fromkeys(self._full_tanks, 0.0)
         return self.guard.steer(wanted_kw, envelope, now)
 
     def _give(self, device: Appliance, lapse: Lapse, now: float) -> None:

@@ -101,6 +101,10 @@ class Generators:
                         engine, state, intent, setpoint_kw or 0.0, self._period_s
                     )
                     _move(unit, after, None)
+            if unit.state and unit.state.phase in ("off", "starting") and given_kw.get(unit.label, 0.0) < 0:
+                unit.state = unit.intent = (
+                    None  # its notes are older than this setpoint, so its meter decides
+                )
 
     def without_load_kw(self, held: Container[Appliance], is_short: bool) -> dict[Appliance, float]:
         """Returns a zero for each engine that is to take no load, whatever it holds.

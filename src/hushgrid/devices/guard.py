@@ -11,7 +11,7 @@ A car or panels that have no setpoint, as after a long outage, run on their own 
 """
 
 import math
-from collections.abc import Callable, Container, Hashable, Iterable, Mapping
+from collections.abc import Callable, Collection, Container, Hashable, Iterable, Mapping
 from functools import reduce
 from typing import NamedTuple
 
@@ -136,8 +136,7 @@ class Guard:
         loose_kw = {device: power_kw for device, power_kw in own_kw.items() if power_kw is not None}
         self._overloads.watch(envelope, steered, now)
         rooms = self._bidder.present_rooms(envelope)
-        for device in own_kw:
-            rooms = rooms.less(device, device.port.fixed_kw())
+        rooms = _less_readings(rooms, own_kw.keys() - loose_kw.keys())
         plan = self._uncut_plan(steered, wanted_kw)
         left = _with_room_for_a_probe(plan, self._cut(plan, rooms, loose_kw, now))
         modes, left = self._choose_modes(plan, left, now)
@@ -169,20 +168,34 @@ class Guard:
             powers_kw[device] = min(max(wanted_kw[device], least_kw), most_kw)
         return _Plan(claims, powers_kw)
 
-    def _cut(self, plan: _Plan, rooms: Rooms, loose: Container[Appliance], now: float) -> Rooms:
-        """Cuts every device as if it obeyed, and then the rest for those that don't. Returns what is left."""
+    def _cut(self, plan: _Plan, rooms: Rooms, loose: Collection[Appliance], now: float) -> Rooms:
+        """Cuts the steered devices to what the loose ones have lately left. Returns what is left now.
+
+        That goes by the loose ones' present readings, or whatever one gave up would be taken from it again.
+        """
+        shared = self._shared(plan, _less_readings(rooms, loose), loose, "beside the loose", now)
+        apart = self._shared(plan, rooms, loose, "apart from them", now) if loose else shared
+        for devices, theirs in shared:
+            plan.fit(devices, theirs)
+        left = reduce(Rooms.within, (plan.left_of(theirs, devices) for devices, theirs in apart))
+        return _less_readings(left, loose)
+
+    def _shared(
+        self, plan: _Plan, rooms: Rooms, loose: Container[Appliance], key: str, now: float
+    ) -> list[tuple[list[Appliance], Rooms]]:
+        """Returns the room of all the devices if they obey, and of the rest beside each that does not."""
         steered = list(plan.powers_kw)
-        shared = [(steered, self._lasting(None, self._less_excesses(rooms, steered, loose, now), now))]
+        shared = [(steered, self._lasting(key, self._less_excesses(rooms, steered, loose, now), now))]
         for sign in SIGNS:
             beside, stuck = rooms, self._stuck_in_turn(steered, sign, now)
             for count, device in enumerate(stuck, 1):
                 powers_kw = *plan.span_kw(device), device.port.fixed_kw()
                 beside = beside.less(device, max(powers_kw), min(powers_kw))
                 others = [each for each in steered if each not in stuck[:count]]
-                shared.append((others, self._lasting((sign, *stuck[:count]), _one_way(beside, sign), now)))
-        for devices, theirs in shared:
-            plan.fit(devices, theirs)
-        return reduce(Rooms.within, (plan.left_of(theirs, devices) for devices, theirs in shared))
+                shared.append(
+                    (others, self._lasting((key, sign, *stuck[:count]), _one_way(beside, sign), now))
+                )
+        return shared
 
     def _less_excesses(
         self, rooms: Rooms, steered: Container[Appliance], loose: Container[Appliance], now: float
@@ -265,9 +278,13 @@ class Guard:
     def _spare_kw(self, device: Appliance, plan: _Plan, left: Rooms) -> float:
         if not isinstance(model := device.port.model, Solar):
             return left.left_for(device).import_kw
-        panels = sum(isinstance(each.port.model, Solar) for each in plan.powers_kw)
+        panels = sum(map(_are_panels, plan.powers_kw))
         by_the_price_kw = self._sun_room_kw(device, model) + sum(plan.powers_kw.values())
-        return min(left.left_for(device).export_kw, by_the_price_kw) / panels
+        rated_kw = self._bidder.rating_kw + self._bidder.rest_kw() + sum(plan.powers_kw.values())
+        rated_kw += sum(each.port.fixed_kw() for each in self._bidder.counted if each not in plan.powers_kw)
+        most_sun_kw = sum(-each.port.ranges["power_kw"][0] for each in plan.powers_kw if _are_panels(each))
+        rated_kw = rated_kw if rated_kw < most_sun_kw else math.inf
+        return min(left.left_for(device).export_kw, by_the_price_kw, rated_kw) / panels
 
     def _lasting(self, key: Hashable, rooms: Rooms, now: float) -> Rooms:
         """Returns the tightest that the rooms under that key have lately been."""
@@ -279,6 +296,16 @@ class Guard:
                     self._tightest[key, k, direction] = _Tightest(kw, now)
             limits.append(Limit(Room(self._tightest[key, k, 0].kw, self._tightest[key, k, 1].kw), shares))
         return Rooms(tuple(limits))
+
+
+def _are_panels(device: Appliance) -> bool:
+    return isinstance(device.port.model, Solar)
+
+
+def _less_readings(rooms: Rooms, devices: Iterable[Appliance]) -> Rooms:
+    for device in devices:
+        rooms = rooms.less(device, device.port.fixed_kw())
+    return rooms
 
 
 def _one_way(rooms: Rooms, sign: int) -> Rooms:
@@ -326,10 +353,9 @@ def _own_kw(device: Appliance) -> float | None:
     """What a car or panels would do on their own. None for a device whose command is not a ceiling."""
     if isinstance(model := device.port.model, Car):
         return device.port.rated_kw * device.response.draws.share
-    if isinstance(model, Solar) and device.port.sun:  # beyond its limit, its sun is unknown
-        return -float(model.peak_kw)
     if isinstance(model, Solar):
-        return min(device.port.fixed_kw(), -(device.port.latest("available_kw") or 0.0))
+        sun_kw = None if device.port.sun else device.port.latest("available_kw")  # a limit would hide it
+        return -float(model.peak_kw) if sun_kw is None else min(device.port.fixed_kw(), -sun_kw)
     return None
 
 

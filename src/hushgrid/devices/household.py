@@ -35,6 +35,7 @@ from hushgrid.devices.adapters.port import PAUSED_S, DeviceProblem, Port, SetBac
 from hushgrid.devices.appliance import Appliance
 from hushgrid.devices.bidding import FUSE_SHARE_TO_PLAN_ON, Bidder
 from hushgrid.devices.commanding import GRACE_S, Commander, Lapse, Orders
+from hushgrid.devices.decisions import Decision, decided
 from hushgrid.devices.generating import Generators
 from hushgrid.devices.limits import SAME_KW, Room
 from hushgrid.devices.models.car import Car
@@ -56,7 +57,7 @@ from hushgrid.devices.reports import (
 )
 from hushgrid.market.bids import Bids
 from hushgrid.market.outlook import FIRST_OUTLOOK, SignedOutlook
-from hushgrid.market.rewriting import held_within
+from hushgrid.market.rewriting import held_within, with_fee
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.terms import NO_TERMS, HomeTerms
 from hushgrid.market.units import MAX_PRICE, Floats, Index, Limits
@@ -133,6 +134,7 @@ class Household:
         """Between a restart and the next bid: the setpoints of the devices that have yet to be heard from."""
         self._late_cars = LateCars(self._bidder)
         self._gaps = Gaps(self._devices)
+        self._carless: set[Appliance] = set()
         self._is_released = False
         self.bid_problem: str | None = None
         """Why the latest bid takes no part."""
@@ -160,9 +162,7 @@ class Household:
                 self._bids_made.clear()
             self._interval = interval
             if len(agents):
-                self._bidder.agent = agents[:1]
-            if len(agents) and self._rating_of:
-                self._bidder.rating_kw = self._rating_of(agents[:1]).item()
+                self._be_agent(agents)
             self._rebid()
             self._bids_made.append((self._bid_at + self._period_s, self._present_bids()))
             self._command()
@@ -197,6 +197,8 @@ class Household:
             self._commit(setpoints, {it.label: it.held_kw for it in self._devices if it.held_kw is not None})
             if _are_fresh(setpoints) and setpoints.interval == self._interval and self._cuts_a_setpoint():
                 self._go_back_to_their_bid()
+            if _are_fresh(setpoints) and setpoints.price is not None:
+                self._note_decisions(setpoints.price)
             self._command()
 
     def resume(self, setpoints: Setpoints, left_s: float) -> None:
@@ -265,7 +267,10 @@ class Household:
         self._count_sleep(anew=self._hosts_offset_s == math.inf)
         for meter in self._bidder.meters.values():
             meter.watch()
-        if (self._latest or self._bids_made) and self.generators.watch(self._interval):
+        has_moved = bool(self._latest or self._bids_made) and self.generators.watch(self._interval)
+        lost = {device for device in self._devices if device.has_lost_its_car}
+        lost, self._carless = lost - self._carless, lost
+        if has_moved or lost:
             self._command()
         is_held = not self._is_fresh()
         if self._bid_left_s() < -_GATE_OVERDUE_S:
@@ -292,9 +297,14 @@ class Household:
             self._hosts_offset_s = -self._now() + self._hosts_time()
 
     def _learn_agent(self, setpoints: Setpoints) -> None:
-        """Its envelope goes by its number."""
+        """Its envelope and its rating go by its number."""
         if self._bidder.agent[0] < 0 and len(setpoints.agent):  # it has not bid since a restart
-            self._bidder.agent = setpoints.agent[:1]
+            self._be_agent(setpoints.agent)
+
+    def _be_agent(self, agents: Index) -> None:
+        self._bidder.agent = agents[:1]
+        if self._rating_of:
+            self._bidder.rating_kw = self._rating_of(agents[:1]).item()
 
     def _to_follow_kw(self, setpoints: Setpoints) -> dict[str, float]:
         self.awaits_fresh &= not _are_fresh(setpoints)
@@ -345,6 +355,21 @@ class Household:
             device.bid = _covering(device.bid, max(device.held_kw, -float(model.max_kw)))
         elif isinstance(device.port.model, Car | Solar) and self._is_fresh():
             device.bid = _reaching(device.bid, device.held_kw)
+
+    def _note_decisions(self, price: float) -> None:
+        rows, fee = self._rows(), self._fee()
+        rows = with_fee(rows, fee, np.ones(len(rows.agent), np.bool_)) if fee else rows
+        columns = np.column_stack([rows.p_max_kw, rows.p_min_kw, rows.price_lo, rows.price_hi])
+        for place, device in enumerate(self._devices):
+            device.decision = None
+            if (
+                device.held_kw is not None
+                and device.own_bid
+                and not (device.is_resumed or device.is_unsteered)
+            ):
+                offered = [Segment(*row) for row in columns[rows.device == place].tolist()]
+                decision = decided(device.own_bid, offered, device.held_kw, price, fee)
+                device.decision = Decision("relief") if self.is_bid_fixed else decision
 
     def _go_back_to_their_bid(self) -> None:
         """Any that has not lapsed is safe. The fuse still goes by the newest reading."""
@@ -493,6 +518,7 @@ class Household:
             strays = (each for each in held_kw if each.response.strays and not each.is_a_generator)
             strays_kw = {each: self._at_the_price_kw(each) for each in strays}
             retries_kw = {} if is_stale else self._retries_kw(held_kw)
+            held_kw |= {each: 0.0 for each in self._devices if each.has_lost_its_car}  # as it was bid
             wanted_kw = held_kw | strays_kw | retries_kw
             orders = Orders(wanted_kw, is_stale, price, self._fee(), cut, tried=[*strays_kw, *retries_kw])
         self._commander.renew(orders, self._envelope(), self._lapse(orders), self._now())
@@ -517,11 +543,12 @@ class Household:
         return Lapse(self._period_ends_at - self._set_back.seconds(), self._period_over_at - self._now())
 
     def _notes(self, device: Appliance) -> list[str | None]:
-        cut = why_cut(device) if self._commander.is_cut(device) else None
+        cut = why_cut(device) if self._commander.is_cut(device) and not device.is_an_idle_car else None
         uncharged = why_not_charged(device, self._envelope(), self._bidder.main_fuse_kw)
         late, lost = self._late_cars.warnings.get(device), None if device.problem else device.port.lost_link
         blind = BLIND if device in self._bidder.blind_meters() else None
-        return [lost, blind, late, cut, uncharged, self._gaps.note(device)]
+        found = meter.finding if (meter := self._bidder.meters.get(device)) else None
+        return [lost, blind, found, late, cut, uncharged, self._gaps.note(device)]
 
 
 def _reaching(bid: list[Segment], setpoint_kw: float) -> list[Segment]:

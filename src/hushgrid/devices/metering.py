@@ -10,14 +10,19 @@ what it was in that overload, plus whatever the meter has risen by since the cut
 
 The home's file says which devices the meter includes. Until it does, they are *in doubt*: each is counted
 beside the meter, and what it gives makes no room under the fuse.
+
+A file may also leave one out. So the house's meter is held against each other device's steps, in
+`meter_evidence`, and includes one that it clearly moves with.
 """
 
 import math
-from collections.abc import Mapping, Sequence
-from itertools import pairwise
+from collections.abc import Iterator, Mapping, Sequence
+from itertools import compress, pairwise
 from typing import NamedTuple
 
 from hushgrid.devices.appliance import Appliance
+from hushgrid.devices.meter_evidence import MOST_EVIDENCE, SUREST, Step, weighed
+from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.trace import Sample
 
@@ -26,8 +31,10 @@ _STEADY_LASTS = 6
 """In lags. A steady moment says nothing of the rest once the devices have been moving for longer."""
 _NOISE_KW = 0.15
 _ODDS = "on the meter"
-"""Saved for a device by 0.3.1: the logarithm of the odds that the house's meter includes it."""
+"""Kept by a device's port: the logarithm of the odds that the house's meter includes it."""
 _LIKELY = 2.0
+_LIKELY_AGAINST_THE_FILE = MOST_EVIDENCE + 1
+"""So it takes two steps."""
 
 
 class _Moment(NamedTuple):
@@ -44,14 +51,41 @@ class _Overload(NamedTuple):
 
 class Meter:
     def __init__(
-        self, own: Appliance, included: Sequence[Appliance], in_doubt: Sequence[Appliance], lag_s: float
+        self, own: Appliance, listed: Sequence[Appliance] | None, others: Sequence[Appliance], lag_s: float
     ) -> None:
-        self._own, self._lag_s = own, lag_s
-        self.included, self.in_doubt = included, in_doubt
+        """It includes the devices that its file has `listed`, and may include the `others`."""
+        self._own, self._listed, self._others, self._lag_s = own, listed, others, lag_s
+        self._compared: _Moment | None = None
+        """The last moment at which the others were steady too."""
+        self._compared_through = -math.inf
         self._steady: _Moment | None = None
         self._overload: _Overload | None = None
         self._last_rest_kw = 0.0
         self._watched_through = -math.inf
+
+    @property
+    def included(self) -> list[Appliance]:
+        return [*(self._listed or ()), *self._found]
+
+    @property
+    def in_doubt(self) -> list[Appliance]:
+        return [each for each in self._others if self._listed is None and abs(_odds(each)) <= _LIKELY]
+
+    @property
+    def _found(self) -> list[Appliance]:
+        least = _LIKELY if self._listed is None else _LIKELY_AGAINST_THE_FILE
+        return [device for device in self._others if _odds(device) > least]
+
+    @property
+    def finding(self) -> str | None:
+        """Tells its owner what the file leaves out."""
+        if self._listed is None or not (names := [device.name for device in self._found]):
+            return None
+        listed = ", ".join(f'"{device.name}"' for device in self.included)
+        return (
+            f"this meter moves with {' and '.join(names)}, so that is taken off it, and counted once. "
+            f"If that is right, write includes = [{listed}] under [devices.{self._own.name}]"
+        )
 
     def rest_kw(self) -> float:
         """Returns the likeliest rest."""
@@ -121,17 +155,35 @@ class Meter:
 
     def watch(self) -> None:
         """Call often. It looks at each of the meter's readings, once the devices have reported after it."""
-        devices = [device for device in self.included if device.port.latest("power_kw") is not None]
-        if not (heard := [last.at for device in devices if (last := device.port.powers.last)]):
+        for at, moment in self._moments(self.included, self._watched_through):
+            self._watched_through, self._steady = at, moment or self._steady
+            if moment and self._overload and moment.at >= self._overload.reading.at:
+                self._overload = None
+        if self._listed is None or not self._others:
             return
-        for sample in self._own.port.powers.after(self._watched_through):
+        for at, moment in self._moments([*self._listed, *self._others], self._compared_through):
+            if moment and self._compared:
+                self._compare(self._compared, moment)
+            self._compared_through, self._compared = at, moment or self._compared
+
+    def _moments(self, devices: Sequence[Appliance], after: float) -> Iterator[tuple[float, _Moment | None]]:
+        """Yields the time of each later reading, and its moment if those devices were steady."""
+        devices = [device for device in devices if device.port.latest("power_kw") is not None]
+        heard = [last.at for device in devices if (last := device.port.powers.last)]
+        for sample in self._own.port.powers.after(after) if heard else ():
             if self._latest(sample.at) + self._lag_s > min(heard):
-                break
-            self._watched_through = sample.at
-            if moment := self._moment(sample, devices):
-                self._steady = moment
-                if self._overload and moment.at >= self._overload.reading.at:
-                    self._overload = None
+                return
+            yield sample.at, self._moment(sample, devices)
+
+    def _compare(self, before: _Moment, after: _Moment) -> None:
+        both = [device for device in after.devices_kw if device in before.devices_kw]
+        steps_kw = [after.devices_kw[device] - before.devices_kw[device] for device in both]
+        odds = [_odds(device) if device in self._others else SUREST for device in both]
+        covering_kw = sum(compress(steps_kw, (_may_cover(each, before.at, after.at) for each in both)))
+        step = Step(steps_kw, after.meter_kw - before.meter_kw, after.at - before.at, covering_kw)
+        for device, old, new in zip(both, odds, weighed(odds, step), strict=True):
+            if device in self._others and new != old:
+                device.port.kept[_ODDS] = round(new, 1)
 
     def _span_kw(self, device: Appliance, at: float) -> tuple[float, float]:
         """Between which the device's power was at that time, by its readings and any newer commands."""
@@ -165,17 +217,24 @@ class Meter:
 def meters_of(
     devices: Sequence[Appliance], includes: Mapping[str, Sequence[str]], lag_s: float
 ) -> dict[Appliance, Meter]:
-    """`includes` is what the home's file says. If that lacks the house's meter, saved findings stand in."""
+    """`includes` is what the home's file says. Only `base`, or else the first meter, may include more."""
     by_name = {device.name: device for device in devices}
     owns = sorted((device for device in devices if device.is_meter), key=lambda own: own.name != "base")
     taken = {name for names in includes.values() for name in names}
     meters = {}
     for own in owns:
-        if own is owns[0] and own.name not in (*includes, *taken):
-            others = [each for each in devices if each is not own and each.name not in taken]
-            found = [each for each in others if each.port.kept.get(_ODDS, 0.0) > _LIKELY]
-            in_doubt = [each for each in others if abs(each.port.kept.get(_ODDS, 0.0)) <= _LIKELY]
-            meters[own] = Meter(own, found, in_doubt, lag_s)
-        else:
-            meters[own] = Meter(own, [by_name[name] for name in includes.get(own.name, ())], (), lag_s)
+        listed = [by_name[name] for name in includes[own.name]] if own.name in includes else None
+        is_the_houses = own is owns[0] and own.name not in taken
+        others = [each for each in devices if is_the_houses and each is not own and each.name not in taken]
+        meters[own] = Meter(own, listed, others, lag_s)
     return meters
+
+
+def _odds(device: Appliance) -> float:
+    return device.port.kept.get(_ODDS, 0.0)
+
+
+def _may_cover(device: Appliance, start: float, end: float) -> bool:
+    """A device that is cut, or a battery on its own, may move just because the rest of the house has."""
+    commands = device.commands(start, end)
+    return any(told.is_cut for told in commands) if commands else isinstance(device.port.model, Battery)

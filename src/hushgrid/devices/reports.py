@@ -12,6 +12,7 @@ import msgspec
 from hushgrid.devices import engine_states
 from hushgrid.devices.appliance import Appliance
 from hushgrid.devices.bidding import Bidder
+from hushgrid.devices.decisions import Decision
 from hushgrid.devices.limits import METER_NOISE_KW, SAME_KW, Room
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
@@ -56,6 +57,7 @@ class DeviceStatus(msgspec.Struct, frozen=True):
     is_resumed: bool = False
     """Its setpoint was taken up late, as after a restart, so `bid` does not explain it."""
     generator: GeneratorStatus | None = None
+    decision: Decision | None = None
 
 
 class HouseholdStatus(msgspec.Struct, frozen=True):
@@ -69,14 +71,24 @@ class HouseholdStatus(msgspec.Struct, frozen=True):
 def status_of(device: Appliance, period_s: float, *notes: str | None) -> DeviceStatus:
     bid = [(float(high), float(low), float(start), float(end)) for high, low, start, end in device.bid]
     setpoint_kw = None if (command := device.port.command) is None else command.setpoint_kw
-    problem = device.problem or device.port.silence or device.response.problem
+    problem = device.port.fault if device.has_lost_its_car else device.problem
+    problem = problem or device.port.silence or device.response.problem
     mode = command.mode if command else None
     paused = device.paused or (device.port.paused and command is None and not device.is_meter)
     wished_kw = float(sum(segment.p_max_kw for segment in device.own_bid))
     said = [note for note in notes if note]
     generator = _generator_status(device, period_s)
     return DeviceStatus(
-        bid, setpoint_kw, problem, paused, said, mode, wished_kw, device.is_resumed, generator
+        bid,
+        setpoint_kw,
+        problem,
+        paused,
+        said,
+        mode,
+        wished_kw,
+        device.is_resumed,
+        generator,
+        device.decision,
     )
 
 

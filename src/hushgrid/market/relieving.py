@@ -6,14 +6,18 @@ last did, unless that costs the home more than the premium. So even a fall in th
 
 No price can move a fixed load, so it gives way by itself to a shortage or a surplus that the records show.
 It then does not come back for two hours, or it would bring the same imbalance about again.
+
+A generator's bid is likewise cut by its last setpoint, in the ramp before an outage.
 """
 
 from collections.abc import Sequence
+from dataclasses import replace
 from itertools import dropwhile, takewhile
 
 import numpy as np
 
 from hushgrid.market.bids import Bids
+from hushgrid.market.outages import Outage
 from hushgrid.market.outlook import HOUR
 from hushgrid.market.reliefs import Relief
 from hushgrid.market.rewriting import are_base, clipped
@@ -53,20 +57,43 @@ def relieved(
     return bids.select(~chosen).joined(_fixed_at(rows, np.clip(row_kw, rows.p_min_kw, rows.p_max_kw), limits))
 
 
+def ramped_down(
+    bids: Bids, outages: Sequence[Outage], interval: int, last: Setpoints | None, limits: Limits
+) -> Bids:
+    """Takes an even step off the output of each generator whose outage has begun, as far as its bid allows.
+
+    What it may no longer give is priced above the cap, so that it can still hold that.
+    """
+    left = {
+        each.agent: each.out_from - interval for each in outages if each.first <= interval < each.out_from
+    }
+    chosen = np.isin(bids.agent, list(left))
+    if not chosen.any():
+        return bids
+    chosen &= ~among(bids.agent, bids.unsound_agents())
+    rows = bids.select(chosen)
+    gave_kw = np.minimum(-_drawn_kw(last, rows.agent), -np.bincount(rows.agent, rows.p_min_kw)[rows.agent])
+    most_kw = np.maximum(gave_kw, 0.0) * (1 - 1 / np.array([left[agent] for agent in rows.agent.tolist()]))
+    cut = clipped(rows, np.full(len(most_kw), np.inf), most_kw, limits)
+    return bids.select(~chosen).joined(cut).joined(_only_to_hold(rows, rows.p_min_kw - cut.p_min_kw, limits))
+
+
+def _only_to_hold(rows: Bids, less_kw: Floats, limits: Limits) -> Bids:
+    """Returns rows by which those devices can hold so much less, and which no price of the market takes."""
+    above, physical_kw = np.full_like(less_kw, limits[1] + 1), np.zeros((len(less_kw), 2))
+    return Bids(rows.names, rows.agent, rows.device, 0 * less_kw, less_kw, above, above, physical_kw)
+
+
 def _fixed_at(rows: Bids, row_kw: Floats, limits: Limits) -> Bids:
     """Returns rows that have that power at every price of the market, and the same ends as before.
 
     So a device that must hold is cut to its own limits, and never to a bid that did not clear.
     """
-    below, above, zero_kw = (
-        np.full_like(row_kw, limits[0] - 1),
-        np.full_like(row_kw, limits[1] + 1),
-        0 * row_kw,
+    below = np.full_like(row_kw, limits[0] - 1)
+    upper = replace(
+        rows, p_min_kw=row_kw, price_lo=below, price_hi=below, physical_kw=rows.physical_limits_kw
     )
-    own = rows.names, rows.agent, rows.device
-    physical_kw = rows.physical_limits_kw
-    upper = Bids(*own, rows.p_max_kw, row_kw, below, below, physical_kw)
-    return upper.joined(Bids(*own, zero_kw, rows.p_min_kw - row_kw, above, above, 0 * physical_kw))
+    return upper.joined(_only_to_hold(rows, rows.p_min_kw - row_kw, limits))
 
 
 def _giving_way(imbalances_kw: Sequence[float]) -> tuple[float, float]:

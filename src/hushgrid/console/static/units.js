@@ -5,7 +5,8 @@ import { order } from "./controls.js";
 import { button, byId, clock, dated, element, fill, number, power, row } from "./text.js";
 
 const form = byId("plan-outage");
-const WHEN_FREE = { off: "may start", tripped: "retried", starting: "ready", running: "may stop" };
+const WHEN_FREE = { off: "may start", tripped: "retried", starting: "ready", running: "may stop", needed: "may stop" };
+let outages = new Map(); // by generator, as last shown
 const at = (time, interval) => (time === null ? `interval ${number(interval)}` : dated(time));
 
 function unitRow(agent, { name, state, output_kw, headroom_kw, free_at }) {
@@ -33,6 +34,7 @@ export async function showUnits() {
   byId("units").querySelector(".scroll").hidden = !units.length;
   fill(byId("units").querySelector("tbody"), units, () => units.map((each) => unitRow(...each)));
   const planned = generators.filter(({ outage }) => outage).map(({ agent, outage }) => ({ agent, outage }));
+  outages = new Map(planned.map(({ agent, outage }) => [`${agent}`, outage]));
   fill(byId("outages"), planned, () => planned.map(outageLine));
   const choices = generators.filter(({ out }) => !out).map(({ agent }) => [nameOf("generator", agent), agent]);
   const chosen = form.agent.value;
@@ -42,6 +44,8 @@ export async function showUnits() {
 form.addEventListener("submit", (event) => {
   event.preventDefault();
   const [agent, time] = [form.agent.value, form.out_at.value && new Date(form.out_at.value) / 1000];
-  const change = `Ramp ${nameOf("generator", agent)} down ${time ? `from ${dated(time)}` : "now"}, and take it out`;
+  const old = outages.get(agent);
+  const instead = old ? `, and so cancel its outage from ${at(old.starts_at, old.first_interval)}` : "";
+  const change = `Ramp ${nameOf("generator", agent)} down ${time ? `from ${dated(time)}` : "now"}, and take it out${instead}`;
   order(change, `controls/generators/${agent}`, { out: true, starts_at: time || "now" });
 });

@@ -158,6 +158,7 @@ class Charger:
             case "Heartbeat":
                 return {"currentTime": self._clock.tell_time()}
             case "Authorize":
+                self._session.hear_a_card(word(fields, "idTag"))
                 return {"idTagInfo": _ACCEPTED}
             case "StatusNotification" if is_ours and (status := STATUSES.get(word(fields, "status"))):
                 self._session.hear_status(status, _UNPLUGGED in word(fields, "info"), time.time())
@@ -165,10 +166,13 @@ class Charger:
                 transaction = next(self._transactions)
                 if is_ours:
                     start_kwh = (number(fields, "meterStart") or 0.0) / 1000
-                    self._session.start_transaction(transaction, start_kwh, seconds(stamp))
+                    self._session.start_transaction(
+                        transaction, start_kwh, seconds(stamp), word(fields, "idTag")
+                    )
                 return {"transactionId": transaction, "idTagInfo": _ACCEPTED}
             case "StopTransaction":
-                self._session.stop_transaction(whole_number(fields, "transactionId"), word(fields, "reason"))
+                said = word(fields, "reason"), word(fields, "idTag")
+                self._session.stop_transaction(whole_number(fields, "transactionId"), *said)
                 return {"idTagInfo": _ACCEPTED}
             case "MeterValues":
                 self._read_meter(fields, is_ours)

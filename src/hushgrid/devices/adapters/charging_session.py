@@ -4,7 +4,7 @@ A session is one car's stay, and lasts across reconnections. We may not hear tha
 that could mean another car starts a new one. The car may get more than it asked for, never less. Our own
 restart counts as a reconnection, and neither puts off the departure of a car that is still short,
 unless the charger then shows that it has another. A transaction that ends under our limit of zero has been
-*cut off*: the stay goes on, as if the charger had only suspended it.
+*cut off*: the stay goes on, as if the charger had only suspended it. That is not so if a card has ended it.
 """
 
 import math
@@ -77,6 +77,10 @@ class ChargingSession:
         """The uptime from which our limit is zero."""
         self._lifted_at = uptime() if "transaction" in port.kept else -math.inf
         """When a limit with a zero in it was last replaced. A restart may have ended one."""
+        self._started_by = ""
+        """The tag of its transaction, if that was seen to start."""
+        self._card = "", -math.inf
+        """The last tag that was shown in this transaction, and when."""
         self._has_watched_it_wait = False
         """The connection has lasted since its transaction was cut off, so no car has come or gone unheard."""
         self._connected_at = self._newest_stamp_s = -math.inf
@@ -225,21 +229,32 @@ class ChargingSession:
         was_long = wall_s - self._status_since >= _SHORTEST_TRIP_S
         return 0 < self._leaves_at <= wall_s or (has_had_all and was_long)
 
-    def start_transaction(self, transaction: int, meter_start_kwh: float, at_s: float) -> None:
+    def start_transaction(self, transaction: int, meter_start_kwh: float, at_s: float, tag: str = "") -> None:
+        self._started_by, self._card = tag, ("", -math.inf)
         if not (self._port.kept.pop(_CUT_OFF, None) and self.is_restarting):
             self._start_afresh(at_s, meter_start_kwh)
         self._transaction, self.is_restarting = transaction, False
         self._has_car = True
 
-    def stop_transaction(self, transaction: int | None, reason: str = "") -> None:
+    def hear_a_card(self, tag: str) -> None:
+        self._card = tag, uptime()
+
+    def _is_by_card(self, tag: str) -> bool:
+        """Says so of a stop. A charger that stops by itself may name the tag that began the transaction."""
+        shown, at = self._card
+        is_just_shown = uptime() - at < _STOPS_WITHIN_S and (tag == shown or (self.is_alone and not tag))
+        return is_just_shown or bool(tag and self._started_by and tag != self._started_by)
+
+    def stop_transaction(self, transaction: int | None, reason: str = "", tag: str = "") -> None:
         """It may be another connector's."""
         if self.is_in(transaction):
-            if reason not in _OWNERS_REASONS and (self.is_cut_off or self._may_be_cut_off()):
+            is_its_owners = reason in _OWNERS_REASONS or (reason in ("", "local") and self._is_by_card(tag))
+            if not is_its_owners and (self.is_cut_off or self._may_be_cut_off()):
                 self._cut_off()
                 self._transaction = None
             else:
                 self._start_afresh()
-            if reason in _OWNERS_REASONS:  # from its queue, no status may follow that shows this
+            if is_its_owners:  # from its queue, no status may follow that shows this
                 self._port.report("needed_kwh", 0.0)
         self._has_car = self.status in _PLUGGED_IN
 

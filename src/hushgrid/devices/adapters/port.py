@@ -36,6 +36,8 @@ _NEWER_BY_S = 1.9
 """Readings that are closer count as one towards a device's pace, so that a trace holds an hour of them."""
 _BRIEF_LOSS_S = 10.0
 """An engine is taken to run on through a loss of its broker that is no longer."""
+_COARSEST_LIMIT = 0.015
+"""Of the rating of panels. An inverter may take its limit in whole percents, and be larger than they are."""
 _CLOCK_NOISE_S = 0.1
 _AT_REST_KW = 0.05
 """The meter of a device that only draws may show this much below zero."""
@@ -308,9 +310,9 @@ class Port:
             if (last := self._arrivals.last) is None or sample.at > last.value + _NEWER_BY_S:
                 self._arrivals.add(Sample(sample.at, self._now()))
             if self.sun:
-                self.report(
-                    "available_kw", self.sun.hear(max(0.0, -value), self.most_given_kw, sample.at), age_s
-                )
+                step_kw = _COARSEST_LIMIT * self.rated_kw
+                sun_kw = self.sun.hear(max(0.0, -value), self.most_given_kw, sample.at, step_kw)
+                self.report("available_kw", sun_kw, age_s)
 
     def _could_be_drawn(self, power_kw: float) -> bool:
         """An overload is reported as a problem. But it is still bid, and other devices make room for it."""

@@ -145,7 +145,8 @@ class Costs:
                 self._days[day] = self._days.get(day, Spent()) + stretch.spent
             stretch = stretch.followed_by(wall_s if read_at is None else read_at, wall_s)
         self._stretch = stretch
-        self.is_counting = price is not None and stretch.is_metered(wall_s)
+        has_more_to_add = price is not None or stretch.spent.hours > 0
+        self.is_counting = has_more_to_add and stretch.is_metered(wall_s)
 
     def so_far(self, wall_s: float) -> CostsSoFar:
         date = datetime.date.fromtimestamp(wall_s)

@@ -426,7 +426,10 @@ class _Home:
         timed = timed_of(self._ports.values())
         price = status.live_price if status.market_price is None else status.market_price
         self._costs.count(wall_s, self._household.net_kw(), price, status.fee, timed, metered_at(self._ports))
-        status = msgspec.structs.replace(status, is_counting=self._costs.is_counting)
+        if (is_counting := self._costs.is_counting) != status.is_counting:
+            status = msgspec.structs.replace(
+                status, is_counting=is_counting, costs=self._costs.so_far(wall_s)
+            )
         if self._summed_up == (cause := (status.household.interval, status.choices)):
             return status
         self._summed_up = cause

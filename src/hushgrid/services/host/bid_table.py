@@ -266,6 +266,7 @@ def _read_parquet(data: bytes) -> tuple[Bids, Index | None]:
         file = pq.ParquetFile(pa.BufferReader(data), page_checksum_verification=True)
         titles = _parquet_titles(file.schema_arrow.names)
         table = file.read(list(titles.values()), use_threads=False)
+        _refuse_a_damaged_footer(file.metadata, table)
         columns = {name: cells(table[title]) for name, title in titles.items()}
         is_null = table[titles["device"]].is_null().to_numpy()
     except pa.ArrowException as error:
@@ -273,6 +274,27 @@ def _read_parquet(data: bytes) -> tuple[Bids, Index | None]:
     devices = np.where(is_null, UNREADABLE, columns.pop("device").astype(object))
     numbers = {name: _floats(column) for name, column in columns.items()}
     return _bids_of(list(map(str, devices)), numbers)
+
+
+def _refuse_a_damaged_footer(footer: Any, table: Any) -> None:
+    """No checksum covers a footer or a page's header. But a footer says most things twice, or of the rows."""
+    import pyarrow.compute as pc
+
+    first, agrees = 0, footer.num_rows == table.num_rows
+    for group in map(footer.row_group, range(footer.num_row_groups)):
+        for at in range(footer.num_columns):
+            chunk, column = group.column(at), footer.schema.column(at)
+            if column.path not in table.column_names:
+                continue
+            agrees &= (chunk.num_values, chunk.physical_type) == (group.num_rows, column.physical_type)
+            is_a_number = column.physical_type in ("INT32", "INT64", "FLOAT", "DOUBLE")
+            if agrees and is_a_number and (said := chunk.statistics) and said.has_min_max:
+                with suppress(NotImplementedError):  # for a dictionary
+                    found = pc.min_max(table[column.path].slice(first, group.num_rows)).as_py()
+                    agrees &= (found["min"], found["max"]) == (said.min, said.max)
+        first += group.num_rows
+    if not agrees or first != table.num_rows:
+        raise ValueError("not a readable Parquet file: its footer does not match its rows")
 
 
 def _has_page_checksums(data: bytes) -> bool:

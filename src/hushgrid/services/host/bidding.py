@@ -11,6 +11,7 @@
   The log names those that pass their envelopes at any price, but none of their figures.
 - While its substation is relieved, and for a day after, a home's bid is a fixed load. A host sits out
   if it would have bid another, had the record before the gate come in time.
+- In the ramp before its outage, a generator's bid is cut down step by step.
 - A full disk keeps a host out of new passes.
 """
 
@@ -29,7 +30,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bids import Bids
 from hushgrid.market.outlook import SignedOutlook
 from hushgrid.market.reliefs import Relief, fixing
-from hushgrid.market.relieving import GIVES_WAY_FOR, relieved
+from hushgrid.market.relieving import GIVES_WAY_FOR, ramped_down, relieved
 from hushgrid.market.rewriting import under_terms, within_ratings
 from hushgrid.market.setpoints import Setpoints
 from hushgrid.market.units import Index, among
@@ -299,6 +300,15 @@ class Bidding:
             imbalances_kw,
         )
 
+    def _ramping_down(self, head: Record | None, interval: int, agents: Index) -> Callable[[Bids], Bids]:
+        """No record can do that to a home."""
+        fleet, listed = self._membership.fleet, head.controls.outages if head and head.controls else ()
+        outages = [each for each in listed if each.agent in agents and each.agent in fleet.generator_numbers]
+        if not (head and outages):
+            return lambda bids: bids
+        last = self._entries.load("setpoints", head.interval, Setpoints.from_bytes)
+        return lambda bids: ramped_down(bids, outages, interval, last, fleet.limits)
+
     def _read(
         self, interval: int, agents: Index, outlook: SignedOutlook | None, head: Record | None
     ) -> Frozen:
@@ -309,6 +319,7 @@ class Bidding:
             self._take_outlook(outlook, terms)
         read = self._equipment.bids(interval, agents)
         checksum, relieving = read.checksum(), self._relieving(head, interval, agents)
+        ramping_down = self._ramping_down(head, interval, agents)
 
         def rewritten() -> Bids:
             """A bid that is too long, or can't be cut to its rating, is made nonsense to stay refused."""
@@ -316,7 +327,7 @@ class Bidding:
             if fleet.rating_kw is not None:
                 bids = within_ratings(bids, fleet.rating_of, fleet.generator_numbers, fleet.limits)
                 bids = bids.refusing(bids.unsound_agents(fleet.rating_of))
-            return relieving(under_terms(bids, terms, fleet.generator_numbers, fleet.limits))
+            return relieving(under_terms(ramping_down(bids), terms, fleet.generator_numbers, fleet.limits))
 
         frozen, again = Frozen.of(interval, rewritten(), past(agents), outlook, terms.version), rewritten()
         sound = again.select(~among(again.agent, frozen.unsound))

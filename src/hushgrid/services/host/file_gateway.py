@@ -85,6 +85,9 @@ class FileGateway:
             log.error("%s", problem)
             self._report(interval, [problem])
             return Bids.missing(agents)
+        if table.intervals is None and not self._takes_unchecked:
+            self._report(interval, [f"{path}: column interval is missing, {_ALL_OUT}"])
+            return Bids.missing(agents)
         found, is_read = _nearest_interval(table, interval)
         rows, bids = np.flatnonzero(is_read), table.bids.select(is_read)
         faults = _faults(table, rows)

@@ -5,9 +5,10 @@ from html import escape
 
 from hushgrid.devices.adapters.port import DeviceProblem, Port
 from hushgrid.devices.choices import Control, as_text
+from hushgrid.devices.decisions import AT_REST_KW
 from hushgrid.services.home.costs import OLD_AFTER_S
 from hushgrid.services.home.page.forms import SHOWN
-from hushgrid.services.home.page.words import AT_REST_KW, Seen, doing, needs_attention, why
+from hushgrid.services.home.page.words import Seen, doing, needs_attention, why
 from hushgrid.services.home.status import HomeStatus
 from hushgrid.services.web.chart import Bar, chart
 from hushgrid.services.web.document import ago, card, details, paragraph, zone_name
@@ -51,7 +52,9 @@ def _seen(status: HomeStatus, name: str, port: Port, controls: Sequence[Control]
         status.household.devices[name],
         {} if _is_cut_off(port) else readings,
         price=status.household.price,
-        has_a_new_choice=any(status.choices[each.key] != followed[each.key] for each in controls),
+        new_choices=tuple(
+            _label(each) for each in controls if status.choices[each.key] != followed[each.key]
+        ),
         includes=status.includes.get(name),
         control=status.control,
         fault=port.fault,
@@ -69,6 +72,10 @@ def _is_readable(port: Port) -> bool:
 
 def _is_cut_off(port: Port) -> bool:
     return (port.fault or "").startswith("silent")
+
+
+def _label(control: Control) -> str:
+    return _LABELS.get(control.name, control.label)
 
 
 def _title(name: str) -> str:
@@ -145,7 +152,7 @@ def _charge_now(control: Control, is_on: bool, seen: Seen) -> Iterator[str]:
 def _field(control: Control, text: str, attributes: str) -> str:
     """A time of day goes by the agent's clock, which may be in another zone than the reader's."""
     unit = zone_name() if control.kind == "time" else control.unit
-    key, label = escape(control.key), f"{_LABELS.get(control.name, control.label)} ({unit})"
+    key, label = escape(control.key), f"{_label(control)} ({unit})"
     return (
         f'<label id="field-{key}">{label}<input name="{key}" value="{text}" {attributes}>'
         f'<input type=hidden name="{SHOWN}{key}" value="{text}"></label>'

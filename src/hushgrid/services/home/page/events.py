@@ -13,8 +13,9 @@ _TAKING_PART = (
     "and use less then. The limits and times that you set still come first, and you need do nothing."
 )
 _PAYS = (
-    "Power is expected to cost {premium} more per kWh in those hours, so using less saves that. Taking part "
-    "also earns a credit: for all of a month's events, it is your enrolled kW times the board's rate."
+    "Your devices plan as if power cost {premium} more per kWh in those hours. You pay only the market's "
+    "price, which may rise by less, or not at all. Taking part earns a credit: for all of a month's events, "
+    "it is your enrolled kW times the board's rate. Ask your cooperative's board for those two figures."
 )
 _WITHOUT = "each device follows its own settings in those hours, and you earn no credit for them."
 

@@ -1,10 +1,10 @@
 """What a device is doing and why, for someone who has never heard of a bid or a setpoint. No I/O."""
 
-import math
 from collections.abc import Mapping
 from typing import NamedTuple
 
 from hushgrid.devices.adapters.charger import TAKES_NO_CHARGE
+from hushgrid.devices.decisions import AT_REST_KW, Decision
 from hushgrid.devices.models.base_load import BaseLoad
 from hushgrid.devices.models.battery import Battery
 from hushgrid.devices.models.car import Car
@@ -13,24 +13,26 @@ from hushgrid.devices.models.heat_pump import HeatPump
 from hushgrid.devices.models.model import Model
 from hushgrid.devices.models.solar import Solar
 from hushgrid.devices.models.water_heater import WaterHeater
-from hushgrid.devices.reports import LATE, DeviceStatus
+from hushgrid.devices.reports import CUT, LATE, DeviceStatus
 from hushgrid.services.home.status import SmartControl
 from hushgrid.services.web.prices import Tariff
 
-AT_REST_KW = 0.05
 _NEARLY_PERCENT = 1.0
-_SAME_PRICE = 0.5
-"""Prices per MWh that are this close look the same on the page."""
 _AS_AGREED = "It keeps to what was agreed with the last price, within your home's limits."
 _UNTIL_A_PRICE = "It follows its own settings until your home gets a new price."
 _NEW_CHOICE = "It goes by your new choice from the next price."
+_HURRIED = 'You chose "Charge now", so it charges at any price until it is done or unplugged.'
+_NOT_PLANNED = "It needed no charge when the last price was set, so it is planned from the next."
+_NO_ROOM = "Your home's power limit leaves it no room for now."
+_RELIEVED = "Your substation is being relieved, or was lately, so it follows the price a little late."
 _TAKES_NO_CHARGE = (
     "It is offered power and takes none, so it is probably full. If not, check whether it has a timer of its "
-    "own, or ask whoever set it up to raise its least current, `min_amps`."
+    "own, or ask whoever set it up to raise its least current (min_amps)."
 )
 _WHY_IT_GIVES = {
     "off": "It is off, until a start would pay and it is free to make one.",
     "starting": "It is starting, as the prices ahead will pay for that.",
+    "needed": "It runs on, as the market needs its power.",
     "stopping": "It is ramping down to stop.",
     "tripped": "It stopped by itself, or did not start. It will be tried again after a rest.",
 }
@@ -94,8 +96,8 @@ class Seen(NamedTuple):
     """Only those that are recent, and make sense."""
     price: float | None = None
     """The market's price for its setpoint, without the fee."""
-    has_a_new_choice: bool = False
-    """Its owner has chosen something since its setpoint was bid."""
+    new_choices: tuple[str, ...] = ()
+    """The labels of what its owner has chosen since its last fresh setpoint was bid."""
     includes: tuple[str, ...] | None = None
     """The devices that a meter also measures, if the home's file says."""
     control: SmartControl = "on"
@@ -107,19 +109,22 @@ class Seen(NamedTuple):
     @property
     def takes_no_charge(self) -> bool:
         """Says whether it is a car that refuses what it is offered, as a full one does."""
-        return (self.fault or self.status.problem) == TAKES_NO_CHARGE
+        is_charging = self.readings.get("power_kw", 0.0) >= AT_REST_KW
+        return (self.fault or self.status.problem) == TAKES_NO_CHARGE and not is_charging
 
     @property
     def problem(self) -> str | None:
         """Returns what is wrong with it now. Readings that were lacking at its last bid may be back."""
         problem = self.fault or self.status.problem or ""
         is_back = self.is_readable and problem.startswith(("silent", "nonsense"))
-        return None if is_back or self.takes_no_charge else problem or None
+        return None if is_back or problem == TAKES_NO_CHARGE else problem or None
 
     @property
     def notes(self) -> list[str]:
-        """Returns its notes. A car that seems full is not late, whatever it was thought to need."""
-        return [note for note in self.status.notes if not (self.takes_no_charge and note.startswith(LATE))]
+        """Returns its notes. A car that seems full is neither late nor held back."""
+        return [
+            note for note in self.status.notes if not (self.takes_no_charge and note.startswith((LATE, CUT)))
+        ]
 
     @property
     def verbs(self) -> Verbs:
@@ -151,7 +156,7 @@ def why(seen: Seen, tariff: Tariff, has_a_price: bool) -> str:
     if isinstance(seen.model, BaseLoad):
         return f"{_what_it_measures(seen.includes)} Smart control never switches your lights or appliances."
     if seen.takes_no_charge:
-        return _TAKES_NO_CHARGE if seen.fault else _UNTIL_A_PRICE
+        return _TAKES_NO_CHARGE
     if seen.is_an_idle_car:
         return "It is unplugged, or has had all the charge that it needs."
     if seen.status.paused:
@@ -160,11 +165,7 @@ def why(seen: Seen, tariff: Tariff, has_a_price: bool) -> str:
         return "Smart control can't steer it properly just now."
     if told_kw is None:
         return _UNTIL_A_PRICE
-    reason = (
-        _for_the_price(seen, told_kw, tariff)
-        if has_a_price
-        else "With no new price, it carries on as before."
-    )
+    reason = _for_the_price(seen, told_kw, tariff) if has_a_price else _with_no_price(seen, told_kw)
     if power_kw is not None and _direction(power_kw) == _direction(told_kw):
         return reason
     asked = doing(seen, told_kw)
@@ -186,52 +187,71 @@ def _direction(power_kw: float) -> int:
     return (power_kw >= AT_REST_KW) - (power_kw <= -AT_REST_KW)
 
 
+def _is_hurried(seen: Seen) -> bool:
+    return isinstance(seen.model, Car) and seen.model.charge_now
+
+
+def _with_no_price(seen: Seen, told_kw: float) -> str:
+    if _is_hurried(seen) and told_kw >= AT_REST_KW:
+        return _HURRIED
+    if chosen := " and ".join(f'"{label}"' for label in seen.new_choices):
+        return f"It keeps to your new choice for {chosen}. With no new price, it changes nothing else."
+    return "With no new price, it carries on as before."
+
+
 def _for_the_price(seen: Seen, told_kw: float, tariff: Tariff) -> str:
-    model, bid = seen.model, seen.status.bid
-    least_kw = sum(low_kw for _, low_kw, _, _ in bid)
-    if isinstance(model, Solar):
-        is_turned_down = told_kw > least_kw + AT_REST_KW
-        return (
-            "It is turned down, as the grid can't use more now."
-            if is_turned_down
-            else "It is free to make all that it can from the sun."
-        )
+    """Puts the agent's decision into words."""
+    decision = seen.status.decision
     if generator := seen.status.generator:
         return _WHY_IT_GIVES.get(generator.state, "It gives what pays at this price, within its limits.")
-    if seen.has_a_new_choice:
+    if isinstance(seen.model, Solar):
+        return _of_the_sun(seen, told_kw, decision)
+    if seen.new_choices:
         return _NEW_CHOICE
-    is_hurried = isinstance(model, Car) and model.charge_now
-    if is_hurried and told_kw >= AT_REST_KW:
-        return 'You chose "Charge now", so it charges at any price until it is done or unplugged.'
-    if seen.status.is_resumed:
-        return _NEW_CHOICE if is_hurried else _AS_AGREED
-    if least_kw >= AT_REST_KW and told_kw < least_kw + AT_REST_KW:
-        return seen.verbs.duty
-    moving = [segment for segment in bid if segment[0] - segment[1] >= AT_REST_KW]
+    if _is_hurried(seen) and told_kw >= AT_REST_KW:
+        return _HURRIED
+    if decision is None:
+        is_new = isinstance(seen.model, Car) and not seen.status.is_resumed
+        return _NEW_CHOICE if _is_hurried(seen) else _NOT_PLANNED if is_new else _AS_AGREED
+    if decision.reason in ("duty", "relief"):
+        return seen.verbs.duty if decision.reason == "duty" else _RELIEVED
     rules = []
-    if buys := [end for high_kw, _, _, end in moving if high_kw > 0]:
-        rules.append(f"{seen.verbs.draws} if a kWh costs under {tariff.per_kwh(max(buys))}")
-    if sells := [start for _, low_kw, start, _ in moving if low_kw < 0]:
-        rules.append(f"supplies power if a kWh costs over {tariff.per_kwh(min(sells))}")
+    if decision.draws_under is not None:
+        rules.append(f"{seen.verbs.draws} if a kWh costs under {tariff.per_kwh(decision.draws_under)}")
+    if decision.gives_over is not None:
+        rules.append(f"supplies power if a kWh costs over {tariff.per_kwh(decision.gives_over)}")
     rule = f" For now, it {', and '.join(rules)}." if rules else ""
-    if _direction(told_kw) > 0:
-        return _why_it_draws(seen.price, max(buys, default=-math.inf), tariff) + rule
-    if _direction(told_kw) < 0:
-        pays = seen.price is None or seen.price + tariff.fee >= min(sells, default=math.inf) - _SAME_PRICE
-        return ("Power is expensive, so that pays." if pays else _AS_AGREED) + rule
-    promise = seen.verbs.promise if buys and not seen.status.notes else ""
-    return f"{_why_at_rest(seen, bool(buys), bool(sells))}{rule} {promise}".rstrip()
+    if _direction(told_kw):
+        return _why_it_runs(seen, told_kw, decision, tariff) + rule
+    if decision.reason == "no room" or (CUT in seen.notes and decision.reason == "price"):
+        return _has_enough(seen) or _NO_ROOM
+    if decision.reason == "no use at home":
+        return f"Your home needs nothing from it just now, and exporting would earn too little.{rule}"
+    would_buy, would_sell = decision.draws_under is not None, decision.gives_over is not None
+    promise = seen.verbs.promise if would_buy and not seen.status.notes else ""
+    return f"{_why_at_rest(seen, would_buy, would_sell)}{rule} {promise}".rstrip()
 
 
-def _why_it_draws(price: float | None, most: float, tariff: Tariff) -> str:
-    """`most` is the most that it would pay. The home's own power bears no fee."""
-    if price is None or price + tariff.fee <= most + _SAME_PRICE:
-        return "Power is cheap enough."
-    if price <= most + _SAME_PRICE:
-        return (
-            f"It uses your home's own power, which would earn only {tariff.per_kwh(price)} a kWh if exported."
-        )
-    return _AS_AGREED
+def _of_the_sun(seen: Seen, told_kw: float, decision: Decision | None) -> str:
+    if decision and decision.reason == "no room":
+        return "It is turned down, to keep your home's power limit."
+    if told_kw > sum(low_kw for _, low_kw, _, _ in seen.status.bid) + AT_REST_KW:
+        return "It is turned down, as the grid can't use more now."
+    return "It is free to make all that it can from the sun."
+
+
+def _why_it_runs(seen: Seen, told_kw: float, decision: Decision, tariff: Tariff) -> str:
+    """It agrees with what the page calls the price."""
+    price = tariff.usual_price if seen.price is None else seen.price
+    if told_kw < 0:
+        is_expensive = tariff.level(price) == "expensive"
+        return "Power is expensive, so that pays." if is_expensive else "That pays at this price."
+    if decision.reason == "own power":
+        earned = tariff.per_kwh(price)
+        return f"It uses your home's own power, which would earn only {earned} a kWh if exported."
+    if tariff.level(price) == "expensive":
+        return "Power is expensive, but is worth that much to it now."
+    return "Power is cheap enough."
 
 
 def _why_at_rest(seen: Seen, would_buy: bool, would_sell: bool) -> str:
@@ -255,7 +275,7 @@ def _why_at_rest(seen: Seen, would_buy: bool, would_sell: bool) -> str:
     if seen.status.wished_kw >= AT_REST_KW:
         return _has_enough(seen) or "Your home's power limit leaves it too little for now."
     if isinstance(seen.model, Car):
-        return "It needed no charge when the last price was set, so it is planned from the next."
+        return _NOT_PLANNED
     return _has_enough(seen) or "It is between runs."
 
 
