@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `tests/authority/test_inventory.py`: `test_a_machine_changes_sides_only_once_it_runs_nothing_for_the_other_party`.
 
 **Cost.** A machine changes sides in two runs of the command.
+
+**A second round.** A test of the fix (TF2) took the last workers' machine out of a deployment that 0.4.0 had made. Its workers passed for ones that were placed by hand, and nothing was said. The machines' links now show that an inventory placed them.

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `tests/authority/test_restored_register.py`: `test_an_old_sheet_that_is_given_again_does_not_undo_a_kw_that_was_brought_back` and `test_sheets_that_are_given_again_in_a_later_month_pay_as_they_did`.
 
 **Cost.** One more option.
+
+**A second round.** A test of the fix (TF3) found that it dropped a new change for a month to come, if the member had once had that kW. Such a change counts again, and the command says how many rows it has taken for old ones: `test_a_new_change_back_to_an_earlier_kw_is_not_dropped_in_silence_after_a_restore`.

@@ -9,7 +9,6 @@ import tomllib
 from pathlib import Path
 
 import pytest
-import tomli_w
 
 from hushgrid.authority.deployment import opened
 from hushgrid.authority.register import Register
@@ -19,15 +18,8 @@ from hushgrid.system.errors import Rejected
 from hushgrid.transport.config import load_config
 from tests.authority.accounts import restore
 from tests.authority.enrolled import hushgrid
+from tests.authority.inventories import SITES, UNITS, folder_of, group, init, setting, units_of, written
 from tests.support import eventually
-
-UNITS = Path(__file__).parents[2] / "deploy/systemd"
-SITES = "abc"
-
-
-def group(addresses: str, roles: str, site: str = "main", cores: int = 8, memory_gb: int = 32) -> dict:
-    sizes = {"cores": cores, "memory_gb": memory_gb}
-    return {"addresses": addresses.split(), "roles": roles.split(), "site": site, **sizes}
 
 
 def at_three_sites(cells: int = 1) -> list[dict]:
@@ -44,31 +36,6 @@ def at_three_sites(cells: int = 1) -> list[dict]:
 
 
 PILOT = [group("ops", "coordinator cells"), group("board", "auditor")]
-
-
-def written(tmp_path: Path, homes: int, machines: list[dict]) -> Path:
-    (tmp_path / "fleet.toml").write_text(tomli_w.dumps({"homes": homes, "machines": machines}))
-    return tmp_path / "fleet.toml"
-
-
-def init(tmp_path: Path, homes: int, machines: list[dict], *more: object) -> tuple[int, str]:
-    return hushgrid(
-        "init", tmp_path / "grid", "--island", "--inventory", written(tmp_path, homes, machines), *more
-    )
-
-
-def units_of(grid: Path) -> dict[str, list[str]]:
-    return {path.parent.name: path.read_text().split() for path in grid.glob("machines/*/units")}
-
-
-def setting(unit: str, key: str) -> str:
-    template, _, instance = unit.partition("@")
-    lines = (UNITS / f"{template}@.service").read_text().replace("%i", instance).splitlines()
-    return next(line.removeprefix(f"{key}=") for line in lines if line.startswith(f"{key}="))
-
-
-def folder_of(unit: str) -> str:
-    return setting(unit, "WorkingDirectory").removeprefix("/var/lib/hushgrid/")
 
 
 def test_each_unit_of_each_machine_finds_its_config_and_every_server_has_its_site(tmp_path):
@@ -171,9 +138,19 @@ def workers_of(grid: Path, replica: int) -> list[str]:
     return tomllib.loads((grid / f"nodes/auditor-{replica}/node.toml").read_text()).get("workers", [])
 
 
-def test_a_machine_changes_sides_only_once_it_runs_nothing_for_the_other_party(tmp_path, grow):
+def forget_the_workers(grid: Path) -> None:
+    """Release 0.4.0 did not note them."""
+    with opened(grid) as deployment:
+        deployment.register.servers.change_notes(workers=())
+        deployment.save()
+
+
+@pytest.mark.parametrize("is_noted", [True, False], ids=["noted", "made by an earlier release"])
+def test_a_machine_changes_sides_only_once_it_runs_nothing_for_the_other_party(tmp_path, grow, is_noted):
     grid, south, spare = tmp_path / "grid", group("south", "cells"), group("spare", "workers", cores=1)
     assert init(tmp_path, 10_000, [*PILOT, south, spare])[0] == 0
+    if not is_noted:
+        forget_the_workers(grid)
     units = units_of(grid)
     for changed in [group("SOUTH", "workers"), spare], [south, group("spare", "cells")]:
         code, printed = grow(10_000, [*PILOT, *changed])
@@ -201,9 +178,7 @@ def test_growing_moves_no_worker_and_needs_no_folder_that_was_copied(tmp_path, g
     before = units_of(grid)
     assert workers_of(grid, 2) == ["s1:7320", "s2:7320"]
     if not is_noted:
-        with opened(grid) as deployment:
-            deployment.register.servers.change_notes(workers=())
-            deployment.save()
+        forget_the_workers(grid)
     for folder in ("nodes", "auditor-log") if is_deleted else ():
         shutil.rmtree(grid / folder)
     code, printed = grow(30_000, [*centre, group("l1 l2 l3", "workers", cores=2), small])

@@ -604,3 +604,30 @@ def test_a_column_that_only_looks_like_the_fuse_is_refused(board, tmp_path, titl
     (sheet := tmp_path / "sheet.csv").write_text(f"account,enrolled_kw,Refuse day,{title}\nA,3,Monday,3x80\n")
     code, printed = hushgrid("enroll", board.grid, "invite", "--from", sheet)
     assert code == 2 and f"{title!r} looks like fuse" in printed
+
+
+def test_a_new_change_back_to_an_earlier_kw_is_not_dropped_in_silence_after_a_restore(
+    board, monkeypatch, tmp_path
+):
+    enter_unkept(board, monkeypatch, "A,3,1")
+    enter(board, "A,9,1")
+    restore(board.grid, board.backup)
+    board.enroll("recover")
+    (sheet := tmp_path / "new.csv").write_text("account,enrolled_kw\nA,3\n")
+    assert "1 keep the newer kW" in board.enroll(f"invite --from {sheet}")
+    enter(board, "A,3,1", "--kw-from", "2026-02", "--restored")
+    assert [paid(board, month)[0] for month in MONTHS[:2]] == [{"A": 90}, {"A": 30}]
+
+
+def test_a_join_between_a_restore_and_recover_hides_no_lost_change(board, tmp_path):
+    enter(board, "A,3,1")
+    invitation = board.invite()[0]
+    board.enroll(f"backup --out {tmp_path / 'later'}")
+    rebuilt = PretendAuditor(board)
+    enter(board, "A,9,1")
+    restore(board.grid, tmp_path / "later")
+    rebuilt.started_at = NOW + 600
+    with clock_at(NOW + 1200), rebuilt.answering():
+        assert use(board.grid, {"invitation": invitation}).host
+        assert "the accounts lack changes" in board.enroll("recover")
+        assert paid(board)[0] is None

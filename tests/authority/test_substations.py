@@ -5,6 +5,7 @@ import pytest
 
 from hushgrid.authority.deployment import opened
 from hushgrid.console.layout import layout_of
+from tests.authority.accounts import invite
 from tests.authority.enrolled import Enrolled, hushgrid
 
 HOMES = 0, 1, 2, 3, 4
@@ -75,3 +76,11 @@ def test_the_board_is_told_when_a_later_change_puts_a_substation_out_of_bounds(b
     assert "substation 7 has 4 homes, and needs 5" in hushgrid("enroll", board.grid, "retire", 4)[1]
     with opened(board.grid) as deployment:
         assert layout_of(deployment.register.directory).barred.keys() == {7}
+
+
+def test_and_when_a_member_who_moves_out_does(tmp_path):
+    board = Enrolled(tmp_path, 1, broker=True)
+    board.enroll("hosts --count 5 --homes 9")
+    sign(board, rows_of(*HOMES))
+    invite(board.grid, "account,enrolled_kw,agent\nA,3,4\n")
+    assert all("substation 7 has 4 homes" in board.enroll(each) for each in ("member A --move-out", "list"))

@@ -18,7 +18,6 @@ import tomli_w
 from hushgrid.authority.deployment import Deployment
 from hushgrid.authority.inventory import Inventory, Role, host_of
 from hushgrid.authority.node_folders import NODES_FOLDER
-from hushgrid.authority.notes import IndexNotes
 from hushgrid.authority.placing import Servers, grown
 from hushgrid.fleet.authority import CERTIFICATE_DAYS
 from hushgrid.fleet.identity import AUTHORITY_FILE, CERTIFICATE_FILE, KEY_FILE
@@ -58,7 +57,7 @@ def add_servers(deployment: Deployment, inventory: Inventory) -> Placed:
     inventory = dataclasses.replace(inventory, replica_of=replica_of)
     inventory.check_the_workers()
     after = grown(before, inventory, servers.notes.cell_hosts)
-    if _were_placed_by_hand(before, inventory, servers.notes):
+    if _were_placed_by_hand(deployment, inventory):
         after = dataclasses.replace(after, workers=before.workers)
     else:
         servers.change_notes(workers=tuple(map(tuple, after.workers)))
@@ -163,10 +162,13 @@ def _workers_of(deployment: Deployment, replica: Peer) -> Sequence[str]:
     return [f"{each.name}:{unit.partition('@')[2]}" for each, unit in units if "-worker@" in unit]
 
 
-def _were_placed_by_hand(before: Servers, inventory: Inventory, notes: IndexNotes) -> bool:
+def _were_placed_by_hand(deployment: Deployment, inventory: Inventory) -> bool:
     """An inventory that has never had to do with the workers leaves them as they are."""
+    has_links = any((deployment.folder / MACHINES_FOLDER).glob(f"*/{_WORKERS_FOLDER}"))
     is_concerned = any(it.host in inventory.replica_of or "workers" in it.roles for it in inventory.machines)
-    return any(before.workers) and not (notes.workers or is_concerned)
+    return bool(inventory.replica_of) and not (
+        deployment.register.servers.notes.workers or has_links or is_concerned
+    )
 
 
 def _check_the_centre(inventory: Inventory, role: Role, addresses: Sequence[str]) -> None:

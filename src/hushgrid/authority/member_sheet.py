@@ -61,6 +61,8 @@ class Entered(NamedTuple):
     """So many have another kW from that month on."""
     with_later_kw: int
     """So many keep a figure for a later month."""
+    left_as_recovered: int
+    """So many have another kW than their rows, which were taken to be from before a restore."""
 
 
 def read_sheet(path: Path) -> Sheet:
@@ -137,7 +139,11 @@ def enter(register: Register, sheet: Sheet, month: str | None, as_of: str | None
         for old, new in zip(before, entered, strict=True)
     )
     with_later = sum(max(each.kw_from(calendar)) > start.month for each in known.values())
-    return Entered(entered, start.month, changed, with_later)
+    left = sum(
+        key_of(each.account) in whole and each.kw_in(start.month, calendar) != row.enrolled_kw
+        for each, row in zip(entered, sheet.rows, strict=True)
+    )
+    return Entered(entered, start.month, changed, with_later, left)
 
 
 def _refuse_respelled(sheet: Sheet, known: Mapping[str, Account], register: Register) -> None:
@@ -169,7 +175,8 @@ def _updated(account: Account, row: Row, start: Figure, calendar: Calendar, whol
     if start.entered_at is not None:
         given.add(account.kw_in(start.month, calendar))
     if key_of(account.account) in whole:
-        given.update(each.kw for each in account.enrolled_kw)
+        is_to_come = start.month > calendar.month_of(time.time())
+        given.update(each.kw for each in account.enrolled_kw if each.month == start.month or not is_to_come)
     if start.entered_at is not None and kw not in given:
         kw = _meant_for(start.month, kw, account, calendar)
     added = () if kw in given else (start._replace(kw=kw),)

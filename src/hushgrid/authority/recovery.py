@@ -66,6 +66,7 @@ def recover(
     found = [read_issued(path, register.authority.certificate) for path in paths]
     found.sort(key=lambda each: (counter_of(each), each.not_valid_before_utc))
 
+    whole_until = _whole_until(register, newest)
     _go_on_from(newest, max(directory.fleet.version for directory in every), deployment)
     books = _Books(register)
     for directory in every:
@@ -85,8 +86,6 @@ def recover(
     register.servers.allow_for_forgotten_keys()
     superseded = register.servers.charter.revoked_keys - stolen
     register.servers.change_charter(superseded_keys=tuple(sorted(superseded)))
-    signed_at = newest.index.signed_at if newest.index else time.time()
-    whole_until = max(signed_at, register.store.fact("backed_up_at") or 0)
     if register.accounts.all() and (directories or not deployment.have_missed_nothing(answers, whole_until)):
         _note_lost_accounts(register, whole_until)
         register.store.note("whole_accounts", None)
@@ -100,6 +99,20 @@ def recover(
     forgotten = _retire_forgotten_hosts(deployment, given)
     _revoke_unseen_joins(register)
     return Recovered(version, unlisted, needs_auditor_key, cut_off, forgotten)
+
+
+def _whole_until(register: Register, newest: Directory) -> float:
+    """Returns the time up to which the backup and that directory have every change.
+
+    A version that the backup has signed since it was restored says nothing of the time before.
+    """
+    backed_up_at, backed_up = (
+        register.store.fact("backed_up_at") or 0,
+        register.store.fact("backed_up_version"),
+    )
+    if backed_up is not None and register.version > backed_up:
+        return float(backed_up_at)
+    return float(max(newest.index.signed_at if newest.index else time.time(), backed_up_at))
 
 
 def _retire_forgotten_hosts(deployment: Deployment, given: list[Issued]) -> list[Peer]:

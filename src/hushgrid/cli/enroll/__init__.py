@@ -37,6 +37,7 @@ from hushgrid.fleet.identity import CERTIFICATE_FILE
 
 _SIGNING_NOTHING = {"invite": joining.invite, "serve": joining.serve, "backup": upkeep.back_up}
 _TAKE_OTHER_STEPS_FIRST = ("chain", "hosts", "move", "new-chain", "replace-auditor-key")
+_MAY_BAR_A_SUBSTATION = ("retire", "member", "rules", "recover", "list")
 
 Change = Callable[[Deployment, argparse.Namespace], str]
 
@@ -217,7 +218,7 @@ def _change(arguments: argparse.Namespace) -> int:
         is_held_back = bool(deployment.held_back) and (deployment.is_served or follows_the_hold)
         to_do = [*machines.write_folders(deployment, arguments)] if action == "inventory" else []
         to_do += overview.left_to_do(deployment)
-        to_do += substations.left_to_do(deployment) if action in ("retire", "rules") else []
+        to_do += substations.left_to_do(deployment) if action in _MAY_BAR_A_SUBSTATION else []
     actions = action, *(change.action for change in cut_short)
     if changed and "replace-auditor-key" not in actions and not is_held_back:  # those need another order
         # Said first, because other nodes must know of a node or a key before they meet it.

@@ -80,6 +80,11 @@ def invite_from(arguments: argparse.Namespace) -> None:
         said += f" {entered.changed:,} {have} from {entered.month}."
     if entered.with_later_kw:
         said += f" {entered.with_later_kw:,} keep a kW for a later month, which only its --kw-from changes."
+    if entered.left_as_recovered:
+        said += (
+            f" {entered.left_as_recovered:,} keep the newer kW that `recover` brought back. If those are "
+            "new changes, give this sheet again after the one with --restored."
+        )
     print(said, *([how_to_use(arguments.folder, expires_at)] if invited else []), sep="\n", file=sys.stderr)
 
 
