@@ -762,6 +762,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [PG17](PG17-car-after-a-full-one.md) | a car that followed a full one charged flat out | fixed |
 | [PG18](PG18-stopped-sums-rise.md) | sums that had stopped rose once more | fixed |
 | [PG19](PG19-narrow-phone.md) | the home's page did not fit 320 px | fixed |
+| [TF5](TF5-a-move-out-barred-a-substation-in-silence.md) | a move-out put a substation out of bounds in silence | fixed |
 
 ## Suspected, and tried without harm
 
