@@ -464,6 +464,14 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [SC4](SC4-the-step-at-midnight.md) | the step at midnight was in neither day | fixed |
 | [SC5](SC5-stale-intervals-are-not-metered.md) | reports ignored the meter in stale intervals | fixed |
 | [SC6](SC6-reports-go-by-one-minute-in-five.md) | reports went by one minute in five | fixed |
+| [PG10](PG10-words-that-mislead.md) | lists and refusals were not in plain words | fixed |
+| [PG11](PG11-the-last-alarm-is-missing.md) | an ended alarm was missing until a reload | fixed |
+| [PG3](PG3-the-page-on-a-phone.md) | reliefs and the schedule did not fit a phone (also PG4) | fixed |
+| [PG5](PG5-a-corrected-file-blames-the-server.md) | a corrected file was blamed on the server | fixed |
+| [PG6](PG6-an-ended-alarm-forgets-its-worst.md) | an ended alarm of a relief forgot its worst | fixed |
+| [PG7](PG7-schedules-are-not-among-the-changes.md) | nominations and plans were not among the changes | fixed |
+| [PG8](PG8-a-question-gives-other-times.md) | the page's question gave other times than were used | fixed |
+| [PG9](PG9-too-few-figures.md) | a peak of 1,047.8 kW read 1.0 MW | fixed |
 | [R7](R7-large-fleet-is-refused.md) | a fleet within the documented limit was stale | fixed |
 | [U4](U4-local-hours.md) | Events went by UTC's hours and months (also Y8) | fixed |
 | [U6](U6-priority-ignored.md) | Priority was ignored | fixed |

@@ -128,3 +128,13 @@ def test_a_viewer_gets_no_reading_more_exactly_than_the_records_show_it(site, mo
         client = site.client(site.board(), role)
         assert client.get(PATH).json()["reliefs"][0]["metered_kw"] == shown_kw
         assert client.get("/api/controls").json()["metered_kw"] == shown_kw
+
+
+def test_an_alarm_that_has_ended_keeps_the_worst_excess_and_speaks_of_no_silent_meter(site):
+    call(site, end=12)
+    watching = site.board()
+    for read_kw in 990, 990, 990, 990, 990, 970, 945, 910:
+        clear(site, read_kw)
+        site.refresh(watching)
+    (ended,) = (each for each in watching.alarms.ended if each.code == "relief_failing")
+    assert "90.0 kW over" in ended.message and "silent" not in ended.cost

@@ -10,8 +10,8 @@ from selenium.webdriver.common.by import By
 from tests.console.browser import click, fill_in, on_the_page
 from tests.support import PATIENCE_S, eventually
 
-PHONE, LAPTOP = 390, 1280
-_HEIGHTS = {PHONE: 844, LAPTOP: 800}
+SMALL_PHONE, PHONE, LAPTOP = 360, 390, 1280
+_HEIGHTS = {SMALL_PHONE: 740, PHONE: 844, LAPTOP: 800}
 _PATIENCE_S = float(os.environ.get("HUSHGRID_PAGE_PATIENCE_S", PATIENCE_S))
 _OVERFLOWS = """
 const boxes = [document.documentElement, ...document.querySelectorAll("section, .scroll, .tile")];
@@ -38,7 +38,7 @@ class Screen:
         return self._browser
 
     def resize(self, width: int) -> None:
-        self.width, is_a_phone = width, width == PHONE
+        self.width, is_a_phone = width, width <= PHONE
         screen = {"width": width, "height": _HEIGHTS[width], "deviceScaleFactor": 1, "mobile": is_a_phone}
         self.browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
         self.browser.execute_cdp_cmd("Emulation.setTouchEmulationEnabled", {"enabled": is_a_phone})
@@ -98,7 +98,7 @@ class Screen:
 
     def look(self, name: str) -> None:
         """Checks that nothing is too wide for either screen, and keeps a picture on each if asked to."""
-        for width in sorted(_HEIGHTS, key=lambda width: width == self.width):
+        for width in sorted((PHONE, LAPTOP), key=lambda width: width == self.width):
             self.resize(width)
             self.look_at_this_width(name)
 

@@ -78,7 +78,7 @@ def test_a_substation_is_held_to_its_limit_by_its_meter_through_a_restore(tmp_pa
         confirm("Relieve")
         eventually(lambda: is_metered_at(14))
         confirm("End")
-        page.shows("#relief-list", "over")
+        page.shows("#relief-list", "ended")
         page.look("relief")
 
         api.post(

@@ -99,9 +99,11 @@ class Alarms:
 
 def _at_worst(problem: Problem, before: Problem) -> Problem:
     """Returns the problem in the words of its worst moment, and about all that it has concerned."""
-    worst = max(problem, before, key=lambda each: (each.severity == "critical", each.extent))
+    worst = max(problem, before, key=lambda each: (each.severity == "critical", each.extent, each.size))
     about = [*dict.fromkeys([*before.about, *problem.about])][:_ABOUT_KEPT]
-    worded = {name: getattr(worst, name) for name in ("severity", "message", "cost", "action", "extent")}
+    worded = {
+        name: getattr(worst, name) for name in ("severity", "message", "cost", "action", "extent", "size")
+    }
     return problem.model_copy(update=worded | {"about": about})
 
 

@@ -34,6 +34,7 @@ from hushgrid.console.problems.problem import Problem
 from hushgrid.console.records import RECENT_RECORDS, Recent, Records
 from hushgrid.console.reissue import Reissue, reissue
 from hushgrid.console.report import Report, if_live
+from hushgrid.console.schedule_changes import ScheduleChanges
 from hushgrid.console.standing import slow_for_s, standing_of
 from hushgrid.console.times import Times, clearing_times
 from hushgrid.console.views import Summary
@@ -92,6 +93,7 @@ class Board:
         self._shares_a_key = config.ledger.cert_file is not None and is_shared_key(config.ledger.cert_file)
         self._started_at = time.time()
         self.alarms = Alarms(self._started_at)
+        self.schedule_changes = ScheduleChanges(self.notices)
         self._history = AlarmHistory(self.alarms, self.notices, config.number)
         self._health = self._diagnose(self._started_at)
 
@@ -188,6 +190,7 @@ class Board:
                 self.orders.follow(posted, recent.records)
             self.alarms.shared = acknowledgements(self.notices.notice("acknowledged"))
             self.times.poll(recent.records)
+            self.schedule_changes.poll()
 
     def keep_alarms(self) -> None:
         with suppress(Unavailable, BadInput):  # it tries again
@@ -239,7 +242,8 @@ class Board:
         health.problems.sort(key=lambda problem: problem.severity != "critical")
         standing = self._standing(health.problems, recent)
         timed = self.times.newest()
-        return health.model_copy(update={"standing": standing, "timed_interval": timed and timed.interval})
+        more = {"standing": standing, "timed_interval": timed and timed.interval, "zone": self.layout.zone}
+        return health.model_copy(update=more)
 
     def _standing(self, problems: list[Problem], recent: Recent) -> Standing:
         reissued, live = self.reissue(recent), self.live_report

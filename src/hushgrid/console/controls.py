@@ -449,7 +449,7 @@ def _per_mwh(body: NewPrices) -> list[float]:
         raise HTTPException(400, 'per: give the unit of the prices, such as "MWh", "kWh" or "ct/kWh".')
     prices = [price * factor for price in body.prices]
     if max(map(abs, prices)) > MAX_PRICE:
-        raise HTTPException(400, f"prices: one is over {MAX_PRICE:g} per MWh.")
+        raise HTTPException(400, f"prices: one is over {MAX_PRICE:,.12g} per MWh.")
     return prices
 
 
@@ -477,6 +477,7 @@ def controls_state(board: Board, posted: Posted) -> ControlsState:
         generators=board.generators,
         generators_out=list(controls.generators_out) if controls else [],
         changes=_changes(recent.records, controls, starts, board.orders.lost),
+        schedule_changes=board.schedule_changes.newest_first,
     )
 
 

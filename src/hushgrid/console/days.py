@@ -15,8 +15,8 @@ from hushgrid.console.api import Archive
 from hushgrid.console.board import Board
 from hushgrid.console.controls import connection
 from hushgrid.console.metered import Metered
-from hushgrid.console.plan.forecast import HISTORY_DAYS, Fit
-from hushgrid.console.plan.planner import by_half_hour
+from hushgrid.console.plan.forecast import HISTORY_DAYS
+from hushgrid.console.plan.planner import by_half_hour, fit_of
 from hushgrid.console.replies import bodies, refusals
 from hushgrid.console.views import View
 from hushgrid.market.event_rules import EventRules
@@ -127,7 +127,7 @@ def day_of(day: date, rows: Sequence[Metered], earlier: Sequence[Metered], rules
         import_kwh=sum(kwh for kwh in energies_kwh if kwh > 0),
         export_kwh=sum(-kwh for kwh in energies_kwh if kwh < 0),
         cost=cost,
-        saving=_saving(rows, earlier, interval_h),
+        saving=_saving(rows, earlier, rules),
         peak_kw=peak_kw,
         peak_at=peak_at,
         largest_step_kw=max(
@@ -146,12 +146,13 @@ def _deviation_kw(period: Sequence[Metered], nominated_kw: float) -> float | Non
     return sum(known_kw) if len(known_kw) == len(readings_kw) else None
 
 
-def _saving(rows: Sequence[Metered], earlier: Sequence[Metered], interval_h: float) -> float | None:
+def _saving(rows: Sequence[Metered], earlier: Sequence[Metered], rules: EventRules) -> float | None:
     every = [*earlier, *rows]
     if not rows or sum(row.metered_kw is not None and not row.is_of_an_event for row in every) < 2 * DAY:
         return None
-    fit = Fit(*by_half_hour(every, (), rows[-1].interval + 1))
-    return fit.saving_an_hour(math.ceil(len(rows) / HALF_HOUR)) * len(rows) * interval_h
+    end = rows[-1].interval + 1
+    fit = fit_of(*by_half_hour(every, (), end), end, rules)
+    return fit.saving_an_hour(math.ceil(len(rows) / HALF_HOUR)) * len(rows) * rules.period_s / 3600
 
 
 def _import_kw(row: Metered) -> float:

@@ -141,6 +141,8 @@ class ClusterHealth(View):
     """The timetable has a last interval, and it is committed."""
     currency: str | None = None
     """Of all prices, if the board has named one."""
+    zone: str = "UTC"
+    """The board's, by which days go."""
     standing: Standing | None = None
     timed_interval: int | None = None
     """The newest that has all of its times, in /api/times."""

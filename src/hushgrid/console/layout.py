@@ -31,6 +31,7 @@ class Layout:
     barred: dict[int, str] = field(default_factory=dict)
     """Those that can't be relieved, each with the reason."""
     homes: int = 0
+    zone: str = "UTC"
 
 
 @lru_cache(maxsize=1)
@@ -44,7 +45,15 @@ def layout_of(directory: Directory) -> Layout:
         behind.update(homes_by_substation(roll.substation, are_homes := roll.active & ~roll.generator))
         homes += int(are_homes.sum())
     price_range, reasons = charter.price_cap - charter.price_floor, barred(behind, charter.min_homes, homes)
-    return Layout(hosts, price_range, charter.currency, dict(sorted(behind.items())), reasons, homes)
+    return Layout(
+        hosts,
+        price_range,
+        charter.currency,
+        dict(sorted(behind.items())),
+        reasons,
+        homes,
+        charter.calendar.zone,
+    )
 
 
 def agents_behind(directory: Directory, substation: int) -> list[int]:

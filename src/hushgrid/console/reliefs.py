@@ -124,7 +124,7 @@ def routes(board: Board) -> APIRouter:
         """A substation's load. The last reading before a gate counts."""
         _homes_of(board, substation)
         if not abs(body.import_kw) <= MAX_AGENT_KW:
-            raise HTTPException(400, f"import_kw: must be within ±{MAX_AGENT_KW:g}. Check its unit.")
+            raise HTTPException(400, f"import_kw: must be within ±{MAX_AGENT_KW:,.12g}. Check its unit.")
         read, filed = reading_of(board, body, substation), []
 
         def edit(posted: Posted, head: Record | None) -> Post | None:

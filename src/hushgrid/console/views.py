@@ -215,6 +215,14 @@ class EventTarget(View):
     until: float
 
 
+class ScheduleChange(View):
+    by: str
+    at: float
+    what: Literal["nominated", "withdrawn", "fixed", "fixed_and_nominated"]
+    first_interval: int
+    last_interval: int
+
+
 class ControlsState(View):
     next_interval: int
     """The first whose gate has not closed."""
@@ -235,6 +243,8 @@ class ControlsState(View):
     generators_out: list[int]
     changes: list[ControlChange]
     """Newest first."""
+    schedule_changes: list[ScheduleChange]
+    """The last 50 posts of nominations or of a plan, newest first."""
 
 
 class Verification(View):
@@ -278,4 +288,5 @@ def explain(record: Record) -> str | None:
 
 
 def power_text(power_kw: float) -> str:
-    return f"{power_kw / 1000:,.1f} MW" if abs(power_kw) >= 1000 else f"{power_kw:,.1f} kW"
+    """In MW it has up to four digits, so that it can be held against a limit."""
+    return f"{float(f'{power_kw / 1000:.4g}'):,} MW" if abs(power_kw) >= 1000 else f"{power_kw:,.1f} kW"

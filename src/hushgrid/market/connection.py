@@ -58,7 +58,9 @@ class Terms(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         for name in ("peak_price", "export_spread"):
             self._take(name, MAX_PRICE)
         if self.target_kw > self.limit_kw:
-            raise ValueError(f"`target_kw`, {self.target_kw:g}, can't be above `limit_kw`, {self.limit_kw:g}")
+            raise ValueError(
+                f"`target_kw`, {self.target_kw:,.12g}, can't be above `limit_kw`, {self.limit_kw:,.12g}"
+            )
         if self.island and (self.limit_kw or self.export_limit_kw):
             raise ValueError("an island can't import or export, so its limits must be 0")
 
@@ -66,7 +68,7 @@ class Terms(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """As a float, since a record's hash tells 1 from 1.0."""
         value = float(getattr(self, name))
         if not 0 <= value <= most:
-            raise ValueError(f"`{name}` must be from 0 to {most:g}, not {value:g}")
+            raise ValueError(f"`{name}` must be from 0 to {most:,.12g}, not {value:,.12g}")
         msgspec.structs.force_setattr(self, name, value)
 
     def over_limit_kw(self, import_kw: float) -> float:

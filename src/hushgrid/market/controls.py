@@ -183,6 +183,8 @@ class Order(msgspec.Struct, frozen=True, omit_defaults=True):
             what = f"{REFUSED}{self.describe()}, as {error}"
         else:
             followed = described(old.events, step.events, gate.interval) if self.listing else []
+            spared = (each.agent for each in outages if self.generators.get(each.agent) is False)
+            followed += [f"generator {agent} stays in, as its outage is cancelled" for agent in spared]
             what = ", ".join(followed) or self.describe(in_force)
             out = {agent for agent in out | set(self.generators) if self.generators.get(agent, True)}
             others = (each for each in outages if each.agent not in self.agents)

@@ -227,7 +227,9 @@ NO_EVENTS = EventRules()
 
 def _with_limits(call: Call) -> Call:
     if not 0 <= call.cap_kw <= call.guard_kw <= MAX_AGENT_KW:
-        raise ValueError(f"the cap must be from 0 to the guard, and the guard at most {MAX_AGENT_KW:g} kW")
+        raise ValueError(
+            f"the cap must be from 0 to the guard, and the guard at most {MAX_AGENT_KW:,.12g} kW"
+        )
     return Call(call.first, call.end, float(call.cap_kw), float(call.guard_kw))  # a hash tells 1 from 1.0
 
 

@@ -177,7 +177,7 @@ def called(reliefs: Reliefs, call: ReliefCall, interval: int, rules: EventRules,
     Calling the same hours again sets the limit. The month must have room beside each of the lists of events.
     """
     if not 0 < call.limit_kw <= MAX_AGENT_KW:
-        raise ValueError(f"the limit must be above 0, and at most {MAX_AGENT_KW:g} kW")
+        raise ValueError(f"the limit must be above 0, and at most {MAX_AGENT_KW:,.12g} kW")
     for old in reliefs:
         if old.identity[:3] == (call.substation, call.first, call.end) and interval < old.end:
             return tuple(

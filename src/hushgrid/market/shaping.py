@@ -36,7 +36,7 @@ class Ramp(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def __post_init__(self) -> None:
         for name, most in ("ramp_kw", MAX_AGENT_KW), ("ramp_price", MAX_PRICE):
             if not 0 <= (value := float(getattr(self, name))) <= most:
-                raise ValueError(f"`{name}` must be from 0 to {most:g}, not {value:g}")
+                raise ValueError(f"`{name}` must be from 0 to {most:,.12g}, not {value:,.12g}")
             msgspec.structs.force_setattr(self, name, value)  # a record's hash tells 1 from 1.0
 
 

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from itertools import repeat
-from typing import Annotated
+from typing import Annotated, Any
 
 from fastapi import APIRouter, HTTPException, Query, Request, Response
 from msgspec.structs import replace
@@ -23,7 +23,7 @@ from hushgrid.console.controls import (
 )
 from hushgrid.console.nominations.sheet import rows_of
 from hushgrid.console.replies import refusals
-from hushgrid.console.views import View
+from hushgrid.console.views import ScheduleChange, View
 from hushgrid.market.controls import Posted, terms_in_force
 from hushgrid.market.posts import Period, Post
 from hushgrid.market.shaping import USUAL_DEVIATION_PRICE, Nomination
@@ -34,6 +34,13 @@ from hushgrid.system.errors import BadInput
 _MOST_A_POST = 1000
 _MOST_WAITING = 2000
 _MOST_FILE_BYTES = 1 << 18
+_DONE: dict[tuple[bool, bool], Any] = {
+    (False, False): "withdrawn",
+    (False, True): "nominated",
+    (True, False): "fixed",
+    (True, True): "fixed_and_nominated",
+}
+"""By whether a post has a plan, and whether it nominates anything."""
 
 Premium = Annotated[Number, Field(ge=0, le=MAX_PRICE)]
 PremiumQuery = Annotated[float, Query(ge=0, le=MAX_PRICE, description="Per MWh, for rows that give none.")]
@@ -78,6 +85,7 @@ def routes(board: Board) -> APIRouter:
         request: Request, response: Response, edit: Callable[[Posted, Record | None], Post | None]
     ) -> Nominations:
         made = await writer.post(request, edit)
+        await note_the_change(board, request, made)
         response.status_code = 200 if made.is_at_auditor else 202
         return _listed(board, from_the_gate_reached(made))
 
@@ -184,6 +192,23 @@ def post_of(board: Board, nominations: list[Nomination], posted: Posted, head: R
     ):
         del to_come[0]
     return _post(tuple(to_come), first, head) if to_come else None
+
+
+async def note_the_change(board: Board, request: Request, filed: Filed) -> None:
+    if (post := filed.post) is None:
+        return
+    periods, nominates = (
+        post.plan or post.nominations,
+        any(each.import_kw is not None for each in post.nominations),
+    )
+    change = ScheduleChange(
+        by=request.state.token.name,
+        at=board.records.clock.now(),
+        what=_DONE[bool(post.plan), nominates],
+        first_interval=max(periods[0].first, filed.first_reached),
+        last_interval=periods[-1].end - 1,
+    )
+    await asyncio.to_thread(board.schedule_changes.note, change)
 
 
 def from_the_gate_reached(filed: Filed) -> Posted:

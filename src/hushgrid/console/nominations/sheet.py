@@ -101,7 +101,7 @@ def _prices(table: CsvTable, way: str, usual: float) -> list[float]:
     prices: list[float] = table.numbers(name, empty=usual).tolist()
     for row, price in enumerate(prices):
         if not 0 <= price <= MAX_PRICE:
-            table.refuse(row, f"{name} is {price:g}, and must be from 0 to {MAX_PRICE:g}")
+            table.refuse(row, f"{name} is {price:,.12g}, and must be from 0 to {MAX_PRICE:,.12g}")
     return prices
 
 

@@ -16,7 +16,7 @@ from hushgrid.console.api import Archive
 from hushgrid.console.board import Board
 from hushgrid.console.controls import Body, Filed, Writer, connection, controls_to_come, current_posts
 from hushgrid.console.days import Date
-from hushgrid.console.nominations.routes import Premium, from_the_gate_reached, post_of
+from hushgrid.console.nominations.routes import Premium, from_the_gate_reached, note_the_change, post_of
 from hushgrid.console.plan.planner import Draft, NoReadings, draft, fixed_between, half_hours_kw
 from hushgrid.console.replies import bodies, refusals
 from hushgrid.console.views import View
@@ -24,7 +24,7 @@ from hushgrid.market.controls import Posted, terms_in_force
 from hushgrid.market.events import HALF_HOUR, MOST_HOURS
 from hushgrid.market.outlook import DAY, HOUR
 from hushgrid.market.posts import Post
-from hushgrid.market.shaping import USUAL_PLAN_PRICE, Nomination
+from hushgrid.market.shaping import USUAL_PLAN_PRICE, Nomination, Planned
 from hushgrid.protocol.record import Record
 from hushgrid.system.csv_output import write_rows
 
@@ -60,6 +60,8 @@ class Plan(View):
     """Its half hours that have yet to start."""
     fixed: bool
     """Until then it is a draft, which changes with the ledger and the prices."""
+    nominated: bool
+    """The schedule has all of it."""
     pending: bool
     """The auditor lacks a fixed plan, which the loss of one disk could take."""
     history_days: float
@@ -101,7 +103,13 @@ def routes(board: Board, archive: Archive) -> APIRouter:
         try:
             return await plan_of(day)
         except NoReadings:
-            nothing = {"fixed": False, "pending": False, "history_days": 0, "unpriced_periods": 0}
+            nothing = {
+                "fixed": False,
+                "nominated": False,
+                "pending": False,
+                "history_days": 0,
+                "unpriced_periods": 0,
+            }
             return Plan.model_validate({"date": _date_of(board, day), "periods": []} | nothing)
 
     @router.get("/csv", response_class=Response, responses=bodies("text/csv") | refusals(409, 424, 429))
@@ -131,6 +139,7 @@ def routes(board: Board, archive: Archive) -> APIRouter:
             made, filed = await draft_and_post()
         except _Overtaken:
             made, filed = await draft_and_post()
+        await note_the_change(board, request, filed)
         posted, is_at_auditor = from_the_gate_reached(filed), filed.is_at_auditor
         response.status_code = 200 if is_at_auditor else 202
         periods = fixed_between(posted, made.periods[0].first, made.periods[-1].end)
@@ -170,8 +179,7 @@ def _post_of(
     periods = [each for each in made.periods if each.first >= board.next_gate(head)]
     post = Post(next_interval=head.interval + 1 if head else 0)
     if body.nominate:
-        terms = terms_in_force(connection(board).terms, controls_to_come(board, posted, head))
-        within_kw = (min(max(each.import_kw, -terms.export_limit_kw), terms.limit_kw) for each in periods)
+        within_kw = _within_the_limits_kw(board, periods, posted, head)
         nominations = [
             Nomination(each.first, each.end, kw, body.up_price, body.down_price)
             for each, kw in zip(periods, within_kw, strict=True)
@@ -179,6 +187,13 @@ def _post_of(
         post = post_of(board, nominations, posted, head) or post
     post = replace(post, plan=tuple(each for each in periods if each not in posted.plan))
     return post if post.plan or post.nominations else None
+
+
+def _within_the_limits_kw(
+    board: Board, periods: list[Planned], posted: Posted, head: Record | None
+) -> list[float]:
+    terms = terms_in_force(connection(board).terms, controls_to_come(board, posted, head))
+    return [min(max(each.import_kw, -terms.export_limit_kw), terms.limit_kw) for each in periods]
 
 
 def _date_of(board: Board, name: DayName) -> date:
@@ -208,6 +223,8 @@ def _yet_to_start(board: Board, day: date, posted: Posted) -> tuple[int, int]:
 
 def _view(board: Board, day: date, made: Draft, posted: Posted) -> Plan:
     time_of = board.event_rules.time_of
+    nominations = (posted.nomination(each.first) for each in made.periods)
+    due_kw = _within_the_limits_kw(board, made.periods, posted, board.records.recent.head)
     return Plan(
         date=day,
         periods=[
@@ -220,6 +237,7 @@ def _view(board: Board, day: date, made: Draft, posted: Posted) -> Plan:
             for each in made.periods
         ],
         fixed=set(made.periods) <= set(posted.plan),
+        nominated=[each and each.import_kw for each in nominations] == due_kw,
         pending=any(post.plan for post in board.posts.pending()),
         history_days=round(made.history_days, 2),
         unpriced_periods=made.unpriced_periods,

@@ -119,8 +119,8 @@ ADVICE: dict[ProblemCode, Advice] = {
     ),
     "relief_failing": Advice(
         "Substation not relieved",
-        "It may be overloaded. While its meter is silent, its homes give up all that the premium is worth.",
-        "Check its meter, and whatever posts its readings. If it stays over, relieve it another way.",
+        "It may be overloaded. Its homes give up no more than the premium is worth.",
+        "If it stays over, relieve it another way.",
     ),
     "no_day_ahead": Advice(
         "No day-ahead prices",

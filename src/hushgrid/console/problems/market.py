@@ -12,6 +12,10 @@ from hushgrid.protocol.messages import Allowance
 from hushgrid.protocol.record import Record
 
 _MOST_FAILURES_SHOWN = 5
+_WHILE_SILENT = (
+    "It may be overloaded. While its meter is silent, its homes give up all that the premium is worth.",
+    "Check its meter, and whatever posts its readings.",
+)
 _KEPT_WITHIN = 1.02  # times a substation's limit
 _MANY_LEFT_OUT = 0.05  # of the homes
 _SURE_TO_TAKE_PART = 0.9  # of the connected homes
@@ -34,7 +38,12 @@ def grid_problems(head: Record, meter_problem: str | None) -> Iterator[Problem]:
             what = f"Export is {excess} over its limit of {limit}, even at the price floor."
         message = f"{what} That is the schedule of interval {head.interval}."
         yield problem(
-            code="over_limit", severity="critical", message=message, about=[side], extent=_doublings(over_kw)
+            code="over_limit",
+            severity="critical",
+            message=message,
+            about=[side],
+            extent=_doublings(over_kw),
+            size=abs(over_kw),
         )
     if head.meter_stale:
         why = f" Its MQTT broker can't be reached: {meter_problem}." if meter_problem else ""
@@ -68,14 +77,17 @@ def relief_problems(head: Record) -> Iterator[Problem]:
     """A record has the reading of the interval before it. A relief has three in which to reach its limit."""
     for relief in (each for each in head.reliefs if head.interval in each.intervals):
         if relief.metered_kw is None:
+            over_kw, advice = 0.0, _WHILE_SILENT
             kind, what = "silent", f"gave no reading in interval {head.interval - 1}"
         elif head.interval > relief.first + 2 and relief.metered_kw > _KEPT_WITHIN * relief.limit_kw:
-            over_kw = relief.metered_kw - relief.limit_kw
+            over_kw, advice = relief.metered_kw - relief.limit_kw, ("", "")
             kind, what = "over", f"is {power_text(over_kw)} over its limit of {power_text(relief.limit_kw)}"
         else:
             continue
         message = f"Substation {relief.substation} {what}."
-        yield problem(code="relief_failing", severity="critical", message=message, about=[kind])
+        yield problem(
+            "relief_failing", "critical", message, [kind], _doublings(over_kw), *advice, size=over_kw
+        )
 
 
 def ven_problems(failures: list[str]) -> Iterator[Problem]:

@@ -3,6 +3,8 @@
 from collections.abc import Iterable
 from typing import Literal, TypeVar
 
+from pydantic import Field
+
 from hushgrid.console.problems.advice import ADVICE, ProblemCode
 from hushgrid.console.views import View
 
@@ -51,6 +53,8 @@ class Problem(View):
     """The hosts, brokers, generators or the like that it concerns."""
     extent: int = 0
     """A number that rises as it spreads, such as a count of hosts."""
+    size: float = Field(0.0, exclude=True)
+    """It tells the worst of the moments that have one extent."""
     since: float | None = None
     """When this console first saw it."""
     worsened_at: float | None = None
@@ -80,6 +84,7 @@ def problem(
     extent: int = 0,
     cost: str = "",
     action: str = "",
+    size: float = 0.0,
 ) -> Problem:
     """Returns it with the usual advice for its code, wherever no other is given."""
     usual = ADVICE[code]
@@ -92,6 +97,7 @@ def problem(
         action=action or usual.action,
         about=[*map(str, about)],
         extent=extent,
+        size=size,
     )
 
 

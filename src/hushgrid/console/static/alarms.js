@@ -7,6 +7,8 @@ import { button, byId, dated, element, fill, number, showFailure } from "./text.
 
 // The hosts' panel shows these, and a large fleet always has some.
 const QUIET = ["hosts_gone", "hosts_slow", "hosts_misbehaving", "host_disks_damaged", "gossip_unused"];
+// A console that has just started may have yet to read its history, and an alarm may come and go unseen.
+const AGAIN_S = 5;
 let ended = [];
 let endedFor;
 
@@ -50,8 +52,8 @@ export function showBanners(problems) {
   document.title = loud.length ? `${loud[0].title.toUpperCase()} · hushgrid` : "hushgrid";
 }
 
-export async function showAlarmList({ problems, newest }) {
-  const key = `${newest?.hash} ${problems.map((problem) => problem.code)}`;
+export async function showAlarmList({ problems, newest, at }) {
+  const key = `${Math.floor(at / AGAIN_S)} ${newest?.hash} ${problems.map((problem) => problem.code)}`;
   if (key !== endedFor) ended = await get("alarms");
   endedFor = key;
   const all = [...problems, ...ended];

@@ -6,6 +6,7 @@ import { get, givenName, loadNames, nameOf, signOut } from "./api.js";
 import { drawForecast, drawGenerators, hasCharts } from "./charts.js";
 import { showControls } from "./controls.js";
 import { showEvents } from "./events.js";
+import { followGates } from "./gates.js";
 import { showHistory } from "./history.js";
 import { showHosts } from "./hosts.js";
 import { showPlan } from "./plan.js";
@@ -144,6 +145,7 @@ function showNoContact(error) {
 
 // One part that fails leaves the others as they are, and is not taken for a loss of contact.
 async function showParts(health) {
+  followGates(health);
   const parts = [showCharts, showTimes, showAlarmList, showEvents, showReliefs, showSchedule, showPlan, showUnits, () => showControls(schedule, health)];
   const outcomes = await Promise.allSettled([showTop, loadSchedule, showServices, showHosts].map(async (part) => part(health)));
   outcomes.push(...(await Promise.allSettled(parts.map(async (part) => part(health)))));

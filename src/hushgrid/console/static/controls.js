@@ -1,8 +1,10 @@
 // The operator's controls, and the changes that the ledger holds. A viewer sees them, and can change nothing.
 
 import { get, isOperator, nameOf, send } from "./api.js";
+import { gateOf } from "./gates.js";
 import { button, byId, dated, fill, number, power, row, showFailure } from "./text.js";
 
+const DONE = { nominated: "import nominated", withdrawn: "nominations withdrawn", fixed: "plan fixed", fixed_and_nominated: "plan fixed and nominated" };
 const form = byId("terms");
 const inputs = [...form.querySelectorAll("input")];
 const isEdited = (input) => input.value !== input.defaultValue;
@@ -42,10 +44,10 @@ function generatorRow(agent, isOut) {
 // A record names a generator by its number, an event by its intervals, and a term by its key in the config.
 function inThePagesWords(what) {
   const { newest, period_s } = health;
-  const gate = (interval) => dated(newest.gate_closed_at + (interval - newest.interval) * period_s);
-  const event = (_, first, last) => `event of ${gate(first)}${last ? ` to ${gate(Number(last) + 1)}` : ""}`;
+  const gate = (interval) => dated(gateOf(interval));
+  const event = (_, kind, first, last) => `${kind} of ${gate(first)}${last ? ` to ${gate(Number(last) + 1)}` : ""}`;
   const label = (key) => form.elements[key]?.parentNode.textContent.trim().replace(/,.*/, "") ?? key;
-  const timed = newest && period_s ? what.replace(/event (\d+)(?:, through interval (\d+))?/g, event) : what;
+  const timed = newest && period_s ? what.replace(/(event|relief) (\d+)(?:, through interval (\d+))?/g, event) : what;
   const timedOutage = newest && period_s ? timed.replace(/from interval (\d+)/g, (_, first) => `from ${gate(first)}`) : timed;
   return timedOutage.replace(/\w+_\w+/g, label).replace(/^generator (\d+)/, (_, agent) => nameOf("generator", agent));
 }
@@ -54,6 +56,11 @@ function changeRow({ at, by, what, recorded, lost, interval }) {
   const named = inThePagesWords(what);
   const unrecorded = lost ? "lost: make it again" : "pending";
   return row(dated(at), by, named, recorded ? (interval === null ? "earlier" : `interval ${number(interval)}`) : unrecorded);
+}
+
+function scheduleRow({ at, by, what, first_interval: first, last_interval: last }) {
+  const hours = health.newest && health.period_s ? `${dated(gateOf(first))} to ${dated(gateOf(last + 1))}` : `intervals ${first} to ${last}`;
+  return row(dated(at), by, `${DONE[what]} for ${hours}`, `from interval ${number(first)}`);
 }
 
 const underAnEvent = (held) =>
@@ -84,7 +91,9 @@ function show(state) {
     agents.map((agent) => generatorRow(agent, out.includes(agent))),
   );
   byId("out-note").textContent = `${agents.length} in all, ${out.length} taken out, ${lostGenerators().length} lost`;
-  fill(byId("changes").querySelector("tbody"), [changes, schedule?.hash], () => (changes.length ? changes.map(changeRow) : [row("None yet", "", "", "")]));
+  const all = [...changes, ...state.schedule_changes].sort((a, b) => b.at - a.at);
+  const rows = () => all.map((each) => ("recorded" in each ? changeRow(each) : scheduleRow(each)));
+  fill(byId("changes").querySelector("tbody"), [all, schedule?.hash], () => (all.length ? rows() : [row("None yet", "", "", "")]));
 }
 
 export async function showControls(newestSchedule, newestHealth) {

@@ -1,9 +1,10 @@
 // Peak events: those to come, how each went, and the form that calls one. A viewer can change nothing.
 
 import { get, isOperator, send } from "./api.js";
-import { button, byId, element, fill, localTime, number, row, showFailure, span } from "./text.js";
+import { gateFrom } from "./gates.js";
+import { button, byId, element, fill, inPlainWords, localTime, number, row, showFailure, span } from "./text.js";
 
-const STATES = { to_come: "to come", running: "running now", over: "over", cancelled: "cancelled" };
+const STATES = { to_come: "to come", running: "running now", over: "ended", cancelled: "cancelled" };
 const TIME = new Intl.DateTimeFormat("en-GB", { timeStyle: "short" });
 const INTERVALS_IN_AN_HOUR = 12;
 const form = byId("call-event");
@@ -126,7 +127,7 @@ byId("offer").addEventListener("click", async () => {
   if (!form.starts_at.reportValidity() || !form.hours.reportValidity()) return;
   const offer = await get(`plan/offer?${new URLSearchParams(hoursInForm())}`, 30_000).catch((error) => ({ error }));
   const draft = offer.fixed ? "" : " Fix that plan before you call it.";
-  byId("offered").textContent = offer.error?.message ?? `It could shed ${kw(offer.shed_kw)} kW, against a plan of ${kw(offer.planned_kw)} kW.${draft}`;
+  byId("offered").textContent = offer.error ? inPlainWords(offer.error.message) : `It could shed ${kw(offer.shed_kw)} kW, against a plan of ${kw(offer.planned_kw)} kW.${draft}`;
 });
 
 form.addEventListener("submit", (submit) => {
@@ -136,5 +137,5 @@ form.addEventListener("submit", (submit) => {
   const aim = event.shed_kw ? `, to shed ${kw(event.shed_kw)} kW` : "cap_kw" in event ? `, with a cap of ${kw(event.cap_kw)} kW` : "";
   const isSoon = event.starts_at - Date.now() / 1000 < 6 * listed.hour_s;
   const note = isSoon ? "With under six hours' notice, homes may not have stored enough to keep to the cap." : "The next record confirms it.";
-  order(`Call an event for ${when(event)}${aim}`, note, "events", event);
+  order(`Call an event for ${span(gateFrom(event.starts_at), gateFrom(event.ends_at))}${aim}`, note, "events", event);
 });

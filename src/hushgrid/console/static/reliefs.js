@@ -1,11 +1,13 @@
 // Reliefs of substations, and the form that calls one. A viewer can change nothing.
 
 import { get, isOperator, nameOf, send } from "./api.js";
+import { gateFrom, nextGate } from "./gates.js";
 import { button, byId, element, fill, localTime, number, row, showFailure, span } from "./text.js";
 
-const STATES = { to_come: "to come", running: "running now", over: "over" };
+const STATES = { to_come: "to come", running: "running now", over: "ended" };
 const form = byId("call-relief");
 const place = (substation) => nameOf("substation", substation);
+let listed = [];
 
 async function order(change, note, path, body, method) {
   if (!confirm(`${change}?\n\n${note}`)) return;
@@ -28,7 +30,7 @@ function putInForm(relief) {
 function reliefRow(relief) {
   const actions = element("div", "chips");
   if (isOperator && relief.state !== "over") {
-    const end = () => order(`End the relief of ${place(relief.substation)}`, "If it has begun, it still counts against the month.", `reliefs/${relief.id}`, {}, "DELETE");
+    const end = () => order(`End the relief of ${place(relief.substation)}`, "It ends at the gate after the next. If it has begun by then, it still counts against the month.", `reliefs/${relief.id}`, {}, "DELETE");
     actions.append(button("Change limit", () => putInForm(relief)), button("End", end));
   }
   const silence = relief.state === "running" ? "no reading" : "";
@@ -40,6 +42,7 @@ function reliefRow(relief) {
 }
 
 function show({ substations, reliefs }) {
+  listed = reliefs;
   const choices = Object.entries(substations).map(([each, homes]) => [`${place(each)}, ${number(homes)} homes`, each]);
   byId("reliefs").hidden = !choices.length && !reliefs.length;
   fill(form.substation, choices, () => [["Choose one", ""], ...choices].map((choice) => new Option(...choice)));
@@ -52,6 +55,8 @@ form.addEventListener("submit", (submit) => {
   submit.preventDefault();
   const [starts_at, ends_at] = [form.relief_from, form.relief_until].map(({ value }) => (value ? new Date(value) / 1000 : null));
   const relief = { substation: Number(form.substation.value), starts_at, ends_at, limit_kw: form.relief_kw.valueAsNumber };
-  const change = `Hold ${place(relief.substation)} to ${number(relief.limit_kw)} kW for ${span(starts_at ?? Date.now() / 1000, ends_at)}`;
+  const isMeant = (each) => each.substation === relief.substation && Math.abs(each.ends_at - gateFrom(ends_at)) < 1;
+  const from = starts_at ? gateFrom(starts_at) : Math.min(nextGate(1), listed.find(isMeant)?.starts_at ?? Infinity);
+  const change = `Hold ${place(relief.substation)} to ${number(relief.limit_kw)} kW for ${span(from, gateFrom(ends_at))}`;
   order(change, "A new relief counts as one of the month's peak events.", "reliefs", relief);
 });
