@@ -27,10 +27,12 @@ from hushgrid.fleet.wiring import host_edges
 from hushgrid.proof import Row
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.cell import cell_pass, proof_book
+from hushgrid.protocol.cell.absences import Absences
 from hushgrid.protocol.cell.cell_pass import CellPass, Setting
 from hushgrid.protocol.cell.pass_times import PassTimes
 from hushgrid.protocol.cell.patience import Pace
 from hushgrid.protocol.cell.roster import Roster
+from hushgrid.protocol.route import DIRECT
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.work import advance
 from hushgrid_testbed.simulator.cluster import make_fleet
@@ -172,6 +174,7 @@ class Cell:
             SimpleNamespace(now=lambda: self.time, wall=None, entropy=self.draw.randbytes)
         )
         self._times = PassTimes(self._context.now, 0.0, self.time, range(HOMES))
+        self._absences = Absences(self._context.now, lambda: DIRECT, lambda _: False)
         self._played = self._make_a_pass()
         self.plan = self._played.book.plan
 
@@ -218,17 +221,16 @@ class Cell:
             plan=plan,
             extra_trips_s=trips_s,
             allowed_trips_s=trips_s,
-            pace=Pace(1.0, 60.0, HOMES * terms.cells),
+            pace=Pace(1.0, 60.0),
             homes=fleet.host_homes,
             homes_needed=0,
-            were_left_out={home.number: "narrowly" for home in homes if home.stalls},
+            were_left_out={home.number for home in homes if home.stalls},
             is_a_look=False,
         )
         membership: Any = SimpleNamespace(auditors=0, exchange_key_of=lambda _: bytes([9]) + bytes(31))
-        grace: Any = SimpleNamespace(covers=lambda _: set())
-        return CellPass(
-            self._context, membership, Roster(fleet), setting, grace, lambda _: False, self._times
-        )
+        self._absences.begin(fleet, 0, m.CellSettings(300.0, 240.0, 1.0, 2.0, 15.0, 120.0, 20))
+        hosts: Any = self._absences, set(), lambda *_: None, lambda _: False
+        return CellPass(self._context, membership, Roster(fleet), setting, *hosts, self._times)
 
     def at(self, time: float, call: Any, message: Any) -> None:
         heapq.heappush(self._events, (time, next(self._serial), call, message))
@@ -244,7 +246,7 @@ class Cell:
     def play(self) -> Outcome:
         played = self._played
         played.book.seals = _stop  # type: ignore[assignment]
-        work, busy_until = played.run(self.time + 15, math.inf), self.time
+        work, busy_until = played.run(is_the_last=True), self.time
         try:
             while True:
                 while self._events and self._events[0][0] <= busy_until:
@@ -255,6 +257,7 @@ class Cell:
                     host, message = self._inbox.popleft()
                     played.hear(host, message)
                     self.time += self._cost * (_READING_A_BID_S if getattr(message, "bid", 0) else _READING_S)
+                self._absences.tick()
                 if advance(work):
                     break
                 for peers, message in self._context.end_step().send:

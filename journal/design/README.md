@@ -12,7 +12,8 @@ today's core. For speed, start with [where the time goes at 400,000 homes](where
 | [The look](the-look.md) | A blurred pass over a tenth of the cells places the window, so the fleet is summed once | |
 | [Fleets on large hosts](large-hosts.md) | One pass sums the whole grid, so a host that stalls is waited for once | |
 | [Lasting seeds, and the plan before the gate](lasting-seeds.md) | One `Prepare` and one `Ready` a home, with no new protocol | |
-| [Counted rounds](counted-rounds.md) | One rule for when a host is absent, and trees of one level | |
+| [Doubt](doubt.md) | Nothing is opened while a missing host may be healthy | |
+| [Counted rounds](counted-rounds.md) | One rule for when a host is absent, and trees of one level | in part, by [doubt.md](doubt.md) |
 | [The finer rules of timing, cells and clocks](rules-in-detail.md) | The protocol's finer rules, which the manual leaves out | in part, by [counted-rounds.md](counted-rounds.md) |
 | [The timing cases under one rule, and those that stay](timing-cases.md) | Which slow homes the one timing rule keeps in, and which it can't | by [counted-rounds.md](counted-rounds.md) |
 | [Waits that add up](waits-that-add-up.md) | Simulator seeds in which healthy homes were left out, and why | |
@@ -36,7 +37,7 @@ today's core. For speed, start with [where the time goes at 400,000 homes](where
 | [One home that hangs or lies](one-bad-home.md) | Limits on waiting, and the first inspection | by [lean-pass.md](lean-pass.md) and [prepared-pass.md](prepared-pass.md) |
 | [How long to wait for a silent host](stalled-hosts.md) | Heartbeats and suspicion | by [lean-pass.md](lean-pass.md) and [prepared-pass.md](prepared-pass.md) |
 | [Lost, late and duplicated control messages](lost-control-messages.md) | A message that showed gaps | by [lean-pass.md](lean-pass.md) and [prepared-pass.md](prepared-pass.md) |
-| [A host gets grace while its silence may be a server's fault](grace.md) | A broker's fault must not change the price | |
+| [A host gets grace while its silence may be a server's fault](grace.md) | A broker's fault must not change the price | by [doubt.md](doubt.md) |
 | [After an outage, the leader waits for the rest](after-an-outage.md) | Why the first totals with enough homes are not taken | |
 | [A cell remembers which hosts have stalled, and which never bid](a-hosts-history.md) | A patience that depends on the last pass | in part, by [counted-rounds.md](counted-rounds.md) |
 | [Backup neighbours in a cell that grows](backups-in-a-growing-cell.md) | A list of backups for each tripling | |

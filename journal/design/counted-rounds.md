@@ -1,5 +1,7 @@
 # Counted rounds: one rule for when a host is absent
 
+[Doubt](doubt.md) now decides when a host is left out. Counted time only paces the asks.
+
 ## The problem
 
 At e8a9c231 the slowest interval took 14.5 s at 10,000 homes and 34 s at 50,000. With the CPU's queues taken away, by slowing

@@ -1,5 +1,7 @@
 # A host gets grace while its silence may be a server's fault
 
+[Doubt](doubt.md) replaces this.
+
 ## The problem
 
 A cell called a host absent after 0.4 to 5 s of silence. A host needs 11 s to leave a frozen broker, and up to 30 s for one that is

@@ -9,6 +9,9 @@ from hushgrid_testbed.simulator.cluster import Cluster
 
 LEADER = Peer("coordinator", 0)
 
+USUAL_WAIT_S, LONG_WAIT_S = 4.0, 14.0
+"""For up to 0.5% of the homes, and for more. docs/waiting.md promises both."""
+
 
 def steady(homes: int, intervals: int) -> Market:
     """Its generators are the first agents."""

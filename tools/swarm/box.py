@@ -39,10 +39,11 @@ class Timers:
 
 
 class Box:
-    __slots__ = ("_timers", "life", "seat")
+    __slots__ = ("_timers", "life", "seat", "started_at")
 
     def __init__(self, timers: Timers, seat: int) -> None:
         self.seat = seat
+        self.started_at = monotonic()
         self.life = random.randrange(1, 2**63)
         """Zero once it has crashed."""
         self._timers = timers

@@ -151,7 +151,8 @@ class Home:
         head = excerpt.record if excerpt else None
         lacked = [head.body] if head and head.interval >= summons.next_interval else []
         said = summons.nonce, self._standing(server), head.hash if head else None, lacked, RELEASE, SPOKEN
-        hello = m.Hello(*said, *last_pass, is_head_signed=head is not None, keeps_seeds=True)
+        running_s = time.monotonic() - self.box.started_at
+        hello = m.Hello(*said, *last_pass, None, head is not None, keeps_seeds=True, running_s=running_s)
         if summons.spell is not None:
             certificate = self.lasting.enrolled.certificate
             signer = SimpleNamespace(sign=partial(native.sign, self.box.seat), certificate=certificate)

@@ -120,6 +120,11 @@ class Tally:
         self.owing_branch, self._carried, self._cuts = set(), {}, {}
         self.owing_row = self.inside - self.rows.keys()
 
+    def give_up_a_tree(self, root: int) -> None:
+        """Its hosts owe their own rows in place of the root's branch."""
+        self.owing_branch.remove(root)
+        self.owing_row |= {root, *self.plan.roles[root].children} & self.inside - self.rows.keys()
+
     def total(self) -> Row:
         """Returns the sum of the sealed inputs of those inside, once nothing is owed."""
         alone = self.inside.difference(*self._carried.values())

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from hushgrid.fleet.names import Peer
 from hushgrid.proof import Row
 from hushgrid.protocol import messages as m
+from hushgrid.protocol import timeouts
 from hushgrid_testbed.attack.victims import CRASHED
 from hushgrid_testbed.faults.injection import Relay
 from hushgrid_testbed.simulator.cluster import Cluster
@@ -22,6 +23,8 @@ _MOMENTS = {
 }
 """Each is the first or the second time in an interval that a host comes to one of the simulator's moments."""
 _AWAY_S = 4.0
+_LATE_S = _AWAY_S + timeouts.LONG_SILENCE
+"""A host that was back any sooner would keep its place, and have no key shown."""
 
 
 class Mishap(NamedTuple):
@@ -62,9 +65,9 @@ class Script:
         if mishap.kind == "crash":
             cluster.kill(peer, _AWAY_S, power_loss=True)
         elif mishap.kind == "stall":
-            cluster.network.processes[peer].pause(_AWAY_S)
+            cluster.network.processes[peer].pause(_LATE_S)
         else:
-            cluster.network.cut([(peer, other) for other in cluster.nodes], _AWAY_S)
+            cluster.network.cut([(peer, other) for other in cluster.nodes], _LATE_S)
 
 
 class Lying(Relay):

@@ -123,7 +123,7 @@ class Fault(msgspec.Struct, frozen=True):
     out_of_reach_s: float | None = None
     """Given if it befell a server, and its `agents` are healthy: the longest that they need to get round it.
 
-    If that is at most half of the deadline, the answer must be the one that they would have given.
+    Whatever the deadline, the answer must be the one that they would have given.
     """
 
     @property

@@ -43,14 +43,11 @@ class Excuses:
             if slow and fault.until is None:
                 self._always_slow[agents] = True
                 continue
-            is_soon_over = fault.out_of_reach_s is not None and 2 * fault.out_of_reach_s <= (
-                terms.deadline_s or np.inf
-            )
             for interval in range(fault.interval, min(fault.last + 1, terms.intervals)):
                 self._hit[interval].append((slow, agents))
                 if fault.kind != "misbehaving":  # such a host is up, and may bid like any other
                     self._over_at[interval].append((fault.over_at or np.inf, agents))
-                if not is_soon_over:
+                if fault.out_of_reach_s is None:
                     self._may_be_missed[interval].append(agents)
             if fault.kind in _DISK_LOSSES:
                 self._disk_lost_in[agents] = np.maximum(self._disk_lost_in[agents], fault.last)
@@ -63,7 +60,7 @@ class Excuses:
         return up, up & quick
 
     def awaited(self, interval: int) -> Flags:
-        """Returns the healthy agents, and those that a server's fault only kept out of reach for a while."""
+        """Returns the healthy agents, and those that a server's fault only kept out of reach."""
         awaited = ~self._always_slow
         for agents in self._may_be_missed.get(interval, ()):
             awaited[agents] = False

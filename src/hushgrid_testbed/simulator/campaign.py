@@ -1,8 +1,8 @@
 """Plays one story, and judges it.
 
 The nemesis strikes in the first few intervals. The story goes on until an interval has been left in peace,
-which must get a real answer in good time. In a full story a broker fails in the next interval. Then the
-operator cheats, and only the rules of safety still hold.
+which must get a real answer in good time. In a full story a group of hosts is then slow, and then a broker
+fails. Last the operator cheats, and only the rules of safety still hold.
 """
 
 import dataclasses
@@ -36,12 +36,13 @@ from hushgrid_testbed.simulator.cluster import Build, Cluster
 from hushgrid_testbed.simulator.directories import Authority
 from hushgrid_testbed.simulator.grid import Operator
 from hushgrid_testbed.simulator.machines import EPOCH
-from hushgrid_testbed.simulator.nemesis import STORMY_INTERVALS, Blow, Evidence, Nemesis, at_once
+from hushgrid_testbed.simulator.nemesis import AFTERMATH_S, STORMY_INTERVALS, Blow, Evidence, Nemesis, at_once
 from hushgrid_testbed.simulator.peace import amiss_in_peace, outside_the_trees, without_their_own_price
 from hushgrid_testbed.simulator.secrecy import Eavesdropper
 from hushgrid_testbed.simulator.stories import Story
 
 _CHEATED_INTERVALS = 3  # at most: a cheat may need one that is fresh
+_FOR_SINGLE_FAULTS = 4  # intervals at most
 _CALM_START = 2
 _FEWEST_HOMES_LEFT = 5
 _NOTED_AS = {"agent_churn": "agent_crash", "host_churn": "host_kill", "slow_hosts": "slow_host"}
@@ -109,7 +110,7 @@ class Telling:
             self.nemesis.withdraw_idle_excuses()
             findings = [*self._judged(), *self._beyond_the_judge()]
             if story.fails_brokers:
-                findings += self._with_a_broker_failing()
+                findings += self._with_a_slow_group() + self._with_a_broker_failing()
             faults = [*self._standing_faults(lies), *self.nemesis.blows]
             if self._cheater:
                 findings += self._cheated(self._cheater)
@@ -162,7 +163,12 @@ class Telling:
 
     def _play_until_peace(self) -> None:
         timetable = self.cluster.setup.timetable
-        last = (timetable.intervals or 0) - _CHEATED_INTERVALS - self._story.fails_brokers - 1
+        last = (
+            (timetable.intervals or 0)
+            - _CHEATED_INTERVALS
+            - _FOR_SINGLE_FAULTS * self._story.fails_brokers
+            - 1
+        )
         for interval in range(last + 1):
             self._play_through(interval)
             if interval >= STORMY_INTERVALS and self._is_in_peace(timetable.gate_at(interval) or 0.0):
@@ -177,10 +183,17 @@ class Telling:
     def _is_in_peace(self, gate_at: float) -> bool:
         return gate_at - EPOCH > self.nemesis.quiet_from
 
+    def _with_a_slow_group(self) -> list[str]:
+        self.nemesis.slow_a_group(f"in {self._story.seed}")
+        self._play_through(self._gates_closed)
+        return self._judged()
+
     def _with_a_broker_failing(self) -> list[str]:
         """In a storm, other faults would excuse most of what this one can cost."""
         self.nemesis.fail_a_broker(f"alone in {self._story.seed}", is_alone=True)
         self._play_through(self._gates_closed)
+        while self.cluster.network.now < self.nemesis.quiet_from - AFTERMATH_S:
+            self._play_through(self._gates_closed)
         return self._judged()
 
     def _cheated(self, cheater: Cheater) -> list[str]:

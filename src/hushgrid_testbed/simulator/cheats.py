@@ -146,10 +146,11 @@ class Cheater:
                 message.announce.interval, own
             ) == own:
                 self._plans.add((host, message.plan))
-                self._picked_on_at = self._cluster.network.now
                 if strips:
                     self._strip(world, host, message, message.role)
-        return isinstance(message, m.InPlan) and (host, message.plan) in self._plans
+        if is_kept := isinstance(message, m.InPlan) and (host, message.plan) in self._plans:
+            self._picked_on_at = self._cluster.network.now
+        return is_kept
 
     def _strip(self, world: World, host: Peer, begin: m.Begin, role: Role) -> None:
         """Gives a home no edges, or asks for the key of each in turn. It asks for its row too."""

@@ -62,6 +62,8 @@ class Network:
         self.uplink_bytes_a_s: dict[Peer, float] = {}
         self.rerouted_at: dict[Peer, float] = {}
         """By node that runs cells: until when its probes would show a broker's fault. None is simulated."""
+        self.cut_off_during: dict[Peer, tuple[float, float]] = {}
+        """By node that runs cells: from when until when it would know that no broker works for it."""
         self._uplink_free_at: dict[Peer, float] = {}
         self._served: dict[Peer, set[int]] = {}
 
@@ -236,7 +238,10 @@ class Process:
 
     def route_to(self, cell: int) -> Route:
         is_sound = self._network.now >= self._network.rerouted_at.get(self.peer, 0.0)
-        return DIRECT if is_sound else DIRECT._replace(sound_at=-math.inf)
+        from_at, until = self._network.cut_off_during.get(self.peer, (0.0, 0.0))
+        return (
+            DIRECT if is_sound else Route(-math.inf, DIRECT.way_back_s, from_at <= self._network.now < until)
+        )
 
     def submit(self, work: Callable[[], T]) -> Future[T]:
         future: Future[T] = Future()

@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from typing import Any
 
 from hushgrid.fleet.names import Peer
+from hushgrid.protocol.cell.doubt import waits_for
 from hushgrid.protocol.route import DIRECT
 from hushgrid_testbed.faults.damage import damaged
 from hushgrid_testbed.simulator.cluster import LEDGER, Cluster
@@ -31,7 +32,10 @@ _CHANCE_A_KIND = 0.02  # at the first such step of an interval, half of that at 
 _CHANCE_AT_AN_APPEND = 0.12
 _STEPS_OF_A_CELL = ("sending Prepare", "sending Begin", "sending Commit")
 _CHANCE_AT_A_BROKER = 0.15  # for each of those, among all the hosts that it is sent to
-_BROKER_SHARES = (0.1, 0.4, 0.4)  # of the deadline: no host is promised grace beyond half of it
+_BROKER_SHARES = (0.1, 0.4, 0.9, 1.5)  # of the deadline
+_SLOW_SHARES = (0.0, 0.1, 0.3, 1.0)  # of the hosts. There is always one
+_STEPS_OF_A_PASS = ("sending Prepare", "sending Begin", "sending HandIn", "sending Branch")
+_HELD_UP_S = (1.0, 10.0)
 _SHARE_CUT_OFF = 0.3
 _STOP_A_HOST = ("killed", "power_loss", "disk_wipe", "disk_rollback", "disk_damage")
 
@@ -75,7 +79,13 @@ class Nemesis:
         """The one at which a blow is being drawn."""
         self._watches: list[tuple[Callable[[Peer, str], bool], float, list[bool]]] = []
         self._at_a_broker: tuple[random.Random, bool] | None = None
+        self._at_a_group: tuple[random.Random, str] | None = None
         cluster.on_moment = self._moment
+
+    def slow_a_group(self, purpose: str) -> None:
+        """Draws one more blow, which holds up some hosts at a step of the next pass. They have no excuse."""
+        draw = random.Random(f"group {purpose}")
+        self._at_a_group = draw, draw.choice(_STEPS_OF_A_PASS)
 
     def fail_a_broker(self, purpose: str, is_alone: bool = False) -> None:
         """Draws one more blow, at a broker, and leaves the draw of the others as it was.
@@ -115,6 +125,9 @@ class Nemesis:
             chance = _CHANCE_AT_A_BROKER / len(cluster.hosts)
             if name == "sending Begin" if is_alone else is_stormy and draw.random() < chance:
                 self._strike_a_broker(draw, peer, name)
+        if self._at_a_group and name == self._at_a_group[1]:
+            draw, self._at_a_group = self._at_a_group[0], None
+            self._strike_a_group(draw, name)
         if not (self._left and is_stormy):
             return
         if peer.role == "host" and self._draw.random() < 0.01:
@@ -138,6 +151,16 @@ class Nemesis:
             host = Peer("host", draw.choice(fleet.host[among].tolist()))
             self.deal(self.freeze_broker, host, seconds, name)
         self._left = left
+
+    def _strike_a_group(self, draw: random.Random, name: str) -> None:
+        """No host is held up for longer than a small cell promises to wait."""
+        setup, hosts = self._cluster.setup, self._cluster.hosts
+        waits = waits_for(setup.tuning.silence_s, setup.timetable.deadline_s, DIRECT.way_back_s)
+        share = draw.choice(_SLOW_SHARES)
+        longest_s = min(_HELD_UP_S[1], 0.9 * waits.long_s)
+        seconds = draw.uniform(_HELD_UP_S[0], longest_s)
+        for host in draw.sample(hosts, max(1, round(share * len(hosts)))):
+            self.deal(self.hold_up, host, seconds, name)
 
     def _drawn(self, peer: Peer, name: str) -> tuple[Strike, Peer, float]:
         draw = self._draw
@@ -199,6 +222,12 @@ class Nemesis:
         self._excuse([peer, other], "cut", seconds)
         return self._cut([(peer, other)], seconds)
 
+    def hold_up(self, host: Peer, seconds: float) -> Evidence:
+        """Its packets come late, as on a busy machine or a lossy line. That may cost an interval its time."""
+        self._excuse([], "held_up", seconds)
+        others = [each for each in self._cluster.nodes if each != host]
+        return self._cut(_between(host, others), seconds)
+
     def wipe(self, peer: Peer, seconds: float) -> Evidence | None:
         return self._swap_disk(peer, "disk_wipe", seconds, {})
 
@@ -229,8 +258,10 @@ class Nemesis:
         return self._cut(_between(host, cluster.nodes), min(seconds, DIRECT.way_back_s - 1))
 
     def cut_from_brokers(self, runner: Peer, seconds: float) -> Evidence:
+        network = self._cluster.network
         self._excuse([], "cut_from_brokers", seconds)
-        self._cluster.network.rerouted_at[runner] = self._cluster.network.now + seconds + DIRECT.way_back_s
+        network.rerouted_at[runner] = network.now + seconds + DIRECT.way_back_s
+        network.cut_off_during[runner] = network.now + DIRECT.way_back_s, network.now + seconds
         return self._cut(_between(runner, self._cluster.hosts), seconds)
 
     # The auditor's log.

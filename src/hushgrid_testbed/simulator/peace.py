@@ -7,6 +7,7 @@ import numpy as np
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.units import Flags
+from hushgrid.protocol.cell.doubt import waits_for
 from hushgrid.protocol.messages import CellTotal
 from hushgrid.protocol.record import Record
 from hushgrid_testbed.check.evidence import Acts, Fault, Terms
@@ -42,6 +43,8 @@ def amiss_in_peace(
     awaited = _healthy(cluster, record.interval)[acts.agent] & ~acts.stale
     took_s = np.fmax.reduce(acts.acted_at[awaited], initial=record.committed_at) - record.gate_closed_at
     limit_s = (_WITH_GOSSIP_S if gossips else _LIMITS_S)[story.severity]
+    if story.severity != "mild":  # hosts die, and are in doubt
+        limit_s += waits_for(story.setup.tuning.silence_s, cluster.setup.timetable.deadline_s, 0.0).long_s
     if took_s > limit_s:
         yield f"it took {took_s:.1f} s until the last healthy device had acted, and {limit_s:g} s are allowed"
 

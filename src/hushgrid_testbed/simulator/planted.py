@@ -17,9 +17,10 @@ from hushgrid.consensus.masks import mask_from_key
 from hushgrid.consensus.tally import Tally
 from hushgrid.market import controls, dispatch, following
 from hushgrid.proof import verifier
-from hushgrid.protocol import signing, timeouts
+from hushgrid.protocol import signing
 from hushgrid.protocol.auditor import rules
 from hushgrid.protocol.auditor.auditor import AuditorMachine
+from hushgrid.protocol.cell import doubt
 from hushgrid.protocol.coordinator import verdict
 from hushgrid.protocol.coordinator.leader import Leader
 from hushgrid.protocol.device.chain import Chain
@@ -94,7 +95,7 @@ BUGS: dict[str, Callable[[], AbstractContextManager[object]]] = {
     "wrong-fill": lambda: edited(
         dispatch.row_setpoints_kw, "at_low_kw + fill * (", "at_low_kw + (1 - fill) * ("
     ),
-    "no-grace": lambda: patch.object(timeouts, "GRACE_SHARE", 0.0),
+    "no-grace": lambda: patch.object(doubt, "in_doubt", lambda *_: set()),
     "nobody-is-paid": lambda: edited(verdict._not_acted, "agent_runs.without(scheduled, acted)", "scheduled"),
     "orders-are-dropped": lambda: edited(
         controls.Posted.controls_after, "if first == interval]", "if False]"

@@ -92,14 +92,19 @@ def draw_story(seed: int, homes: int | None = None, cells: bool = False, grid: b
 def in_full(story: Story) -> Story:
     """Returns it with the auditor's default rules, faults of brokers and all that a grid connection has.
 
-    These have draws of their own. A test that pins the seed of an earlier failure plays it without them.
+    One in twelve also gets the default period and deadline. These have draws of their own.
+    A test that pins the seed of an earlier failure plays it without them.
     """
     setup = with_shaping(story.seed, story.setup)
     programme = PROGRAMME if setup.grid and not setup.grid.terms.island else None
     fleet = with_kinds_counted(
         dataclasses.replace(setup.fleet, min_share=DEFAULT_MIN_SHARE, programme=programme)
     )
-    return dataclasses.replace(story, setup=dataclasses.replace(setup, fleet=fleet), fails_brokers=True)
+    timetable = replace(setup.timetable, intervals=_MOST_INTERVALS + 3)
+    if random.Random(f"timetable {story.seed}").random() < 1 / 12:
+        timetable = replace(timetable, period_s=300.0, deadline_s=240.0)
+    setup = dataclasses.replace(setup, fleet=fleet, timetable=timetable)
+    return dataclasses.replace(story, setup=setup, fails_brokers=True)
 
 
 def _draw_setup(seed: int, homes: int | None) -> Setup:

@@ -1,4 +1,4 @@
-"""Whatever one home sends, it costs no further pass, no honest home its place, and only a few seconds."""
+"""Whatever one home sends, it costs no further pass, no honest home its place, and only a bounded time."""
 
 from functools import cache
 from typing import get_args
@@ -11,12 +11,16 @@ from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from tests.protocol.lies.support import adding, only
 from tests.protocol.street import GENERATORS, Street
+from tests.protocol.support import LONG_WAIT_S
 
 HOMES, BAD, OTHER, DEAD = 8, 4, 5, 6
 LIMITS = 50.0, 70.0
 ITS_OWN_LOSS = f"has no row (1 in all; first 'base' of agent {BAD})"
-MOST_S = 5.5
-"""Virtual: a home's time for its work and its silence, and then the silence of a dead neighbour."""
+MOST_S = 5.5 + 2 * LONG_WAIT_S
+"""Virtual: a home's time for its work and its silence, and then the silence of a dead neighbour.
+
+Each of the two is in doubt once.
+"""
 KINDS = [
     m.Hello,
     m.AskHead,

@@ -84,7 +84,7 @@ def test_if_every_concentrator_lies_the_interval_is_stale_and_devices_hold():
 def test_one_that_lets_a_members_false_proof_through_does_not_get_it_counted(monkeypatch):
     trust_every_proof(monkeypatch)
     street = Street("cells", prover=only({A_HOME}, claiming(1.01)))
-    assert street.outcome(*ITS_HOSTS) == (ITS_HOSTS, {})
+    assert street.outcomes == [("deadline", set())] and not street.named
     assert street.cluster.network.dropped["false_proof"]
 
 

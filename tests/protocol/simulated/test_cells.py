@@ -266,7 +266,7 @@ def statuses(cluster):
 
 @pytest.mark.parametrize(
     ("period_s", "deadline_s", "first"),
-    [(15, 14, "stale"), (15, 15, "stale"), (5, 4.5, "stale"), (30, 29.9, "fresh")],
+    [(15, 14, "fresh"), (15, 15, "fresh"), (10, 9, "stale"), (5, 4.5, "stale"), (30, 29.9, "fresh")],
 )
 def test_and_if_the_next_gate_cuts_the_delivery_short(period_s, deadline_s, first):
     timetable = Timetable(period_s, EPOCH + 5, deadline_s, 3)
@@ -289,8 +289,8 @@ def test_a_new_leader_does_not_give_them_back(concentrator, coordinators):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("concentrators", "left_out"), [(2, set()), (3, {*range(1, HOSTS, 3)})])
-def test_a_new_leader_moves_the_cells_whose_hosts_it_waits_for_in_vain(concentrators, left_out):
+@pytest.mark.parametrize("concentrators", [2, 3])
+def test_a_new_leader_moves_the_cells_whose_hosts_it_waits_for_in_vain(concentrators):
     """Nobody knows of the cut yet. Of three, two are cut off, so cell 1 has to move twice."""
     cluster = cluster_of(3, concentrators=concentrators)
     for concentrator in range(concentrators - 1):
@@ -298,7 +298,7 @@ def test_a_new_leader_moves_the_cells_whose_hosts_it_waits_for_in_vain(concentra
     play_until(cluster, 10)
     cluster.kill(LEADER, down_s=1.0)
     play_until(cluster, 4 * PERIOD_S)
-    assert outcomes(cluster) == [FRESH, ("fresh", left_out), FRESH]
+    assert outcomes(cluster) == [FRESH] * 3
 
 
 @pytest.mark.slow
@@ -344,10 +344,10 @@ def test_a_cell_that_is_cut_off_for_a_while_costs_no_home_and_no_further_pass():
     assert outcomes(cluster) == [FRESH]
 
 
-def test_a_cell_that_stays_cut_off_is_left_out():
+def test_a_cell_whose_hosts_answer_and_never_hear_of_the_pass_is_not_left_out():
     cluster = with_a_cell_cut_off(1000.0)
-    assert cluster.ledger.records[0].passes == 2
-    assert outcomes(cluster) == [("fresh", {*range(2, HOSTS, 3)})]
+    cluster.run()
+    assert outcomes(cluster) == [("deadline", set())]
 
 
 @pytest.mark.parametrize(

@@ -68,7 +68,7 @@ def test_a_seed_replays_exactly():
 
 
 @pytest.mark.slow
-def test_if_the_masks_of_an_absent_home_are_left_on_the_equation_catches_it():
+def test_if_the_masks_of_an_absent_home_are_left_on_the_equation_catches_it(caplog):
     def played():
         cluster = cluster_for(ordinary(12, 1), hosts=15, deadline_s=8.0)
         cluster.notes.append({"interval": 0, "kind": "sabotage"})  # so that the interval may be stale
@@ -85,8 +85,9 @@ def test_if_the_masks_of_an_absent_home_are_left_on_the_equation_catches_it():
     with patch.object(Tally, "total", without_the_keys):
         unsettled = played()
     assert (reasons(settled), audit(settled)) == ([None], [])
-    assert (reasons(unsettled), audit(unsettled)) == (["no_certificate"], [])
-    assert unsettled.ledger.records[0].price is None
+    assert "a total is false, and no host is at fault" in caplog.text
+    assert (reasons(unsettled), audit(unsettled)) == ([None], [])  # a new plan has no edge to that home
+    assert unsettled.ledger.records[0].price == settled.ledger.records[0].price
 
 
 def hosts_of_agents(homes: int, hosts: int, faults: Faults, has_a_generator: bool):
@@ -194,7 +195,7 @@ def test_with_no_quorum_devices_mark_themselves_stale_then_expire_and_the_record
 @pytest.mark.parametrize(
     ("period_s", "limit_s", "has_a_generator"),
     [
-        (4.0, STALLED_HOST_S, False),
+        (4.0, STALLED_HOST_S + 10.0 / 4, False),
         pytest.param(2.5, 0.5, False, marks=known_stall),
         pytest.param(2.5, 0.5, True, marks=known_stall),
         pytest.param(4.0, 3.2, True, marks=known_stall),

@@ -6,7 +6,6 @@ import pytest
 from hushgrid.fleet.names import Peer
 from hushgrid.market.timetable import Timetable
 from hushgrid.market.traits import KINDS
-from hushgrid.protocol import timeouts
 from hushgrid.protocol.auditor import low_share
 from hushgrid_testbed.check import evidence
 from hushgrid_testbed.simulator.audit import audit
@@ -86,10 +85,7 @@ def test_a_cell_that_has_lost_most_of_its_homes_waits_for_them_only_once():
 
 
 @pytest.mark.slow
-def test_a_cell_is_not_dropped_as_late_while_most_of_its_homes_fail_to_get_ready(monkeypatch):
-    monkeypatch.setattr(timeouts, "LATE_CELL_S", 5.0)
-    monkeypatch.setattr(timeouts, "LEAST_LATE_CELL_S", 5.0)
-    monkeypatch.setattr(timeouts, "HURRY_AFTER_S", 1.0)
+def test_a_cell_is_not_dropped_as_late_while_most_of_its_homes_fail_to_get_ready():
     cluster, away = town(2, auditors=1, cells=5, period_s=4.0), set(range(1, 1 + HOMES, 5)[:8])
     play_until(cluster, 21)
     for number in away:

@@ -1,4 +1,4 @@
-"""Hosts that are slow but healthy get more time, and those that stall get none. Times are virtual."""
+"""Hosts that are slow but healthy get more time, up to a limit. Times are virtual."""
 
 import numpy as np
 import pytest
@@ -9,12 +9,12 @@ from hushgrid.market.timetable import Timetable
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.cell import lasting_seeds
 from hushgrid.protocol.device.jobs import CloseGate, NotePass
-from hushgrid.protocol.timeouts import REDIAL_S, SILENCE_S
+from hushgrid.protocol.timeouts import SILENCE_S
 from hushgrid_testbed.faults.injection import Faults, Relay
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.protocol.simulated.support import cluster_for
-from tests.protocol.support import clearing_s, once_at, outcomes, sending_through, steady
+from tests.protocol.support import LONG_WAIT_S, clearing_s, once_at, outcomes, sending_through, steady
 
 INTERVALS, PERIOD_S, HOSTS = 4, 60.0, 20
 ODD = Peer("host", HOSTS)
@@ -45,22 +45,23 @@ def on_a_slow_line(homes, delay_s):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(("homes", "delay_s"), [(1, 1.4), (2, 1.4), (8, 5.0)])
+@pytest.mark.parametrize(("homes", "delay_s"), [(1, 1.4), (2, 1.4), (8, 5.0), (2, 7.8)])
 def test_a_host_on_a_slow_line_is_never_left_out(homes, delay_s):
     assert outcomes(on_a_slow_line(homes, delay_s)) == [ALL_IN] * INTERVALS
 
 
 @pytest.mark.slow
-def test_a_host_whose_reply_comes_too_late_is_never_waited_for():
-    cluster = on_a_slow_line(2, 7.8)
+def test_a_host_whose_reply_comes_too_late_is_waited_for_once():
+    cluster = on_a_slow_line(2, 7.8 + LONG_WAIT_S)
     assert outcomes(cluster) == [ODD_OUT] * INTERVALS
-    assert max(clearing_s(cluster)) < 1.5 * SILENCE_S
+    first_s, *later_s = clearing_s(cluster)
+    assert first_s < 1.5 * SILENCE_S + LONG_WAIT_S and max(later_s) < 1.5 * SILENCE_S
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize("delay_s", [1.4, 2.0, 2.9, 5.0])
 def test_one_home_costs_a_bounded_time_however_slow_its_line(delay_s):
-    assert max(clearing_s(on_a_slow_line(1, delay_s))) < 3.4
+    assert max(clearing_s(on_a_slow_line(1, delay_s))) < max(3.4, delay_s + 0.5)
 
 
 @pytest.mark.slow
@@ -130,15 +131,13 @@ def test_a_host_with_a_generator_that_always_stalls_for_long_costs_no_more_than_
 
 
 @pytest.mark.parametrize("seed", range(4))
-@pytest.mark.parametrize(("delay_ms", "is_waited_for"), [(2000, True), (8000, False)])
-def test_a_host_with_a_generator_that_always_stalls_has_its_grace_once_and_then_five_seconds(
-    delay_ms, is_waited_for, seed
-):
-    cluster, stalled = with_a_generator_that_always_stalls(delay_ms, seed)
-    assert [out for _, out in outcomes(cluster)] == [set() if is_waited_for else {stalled}] * INTERVALS
-    first_s, *later_s = clearing_s(cluster)
-    assert first_s < (2.5 * SILENCE_S if is_waited_for else REDIAL_S + 0.5)
-    assert max(later_s) < (2.5 if is_waited_for else 5.5) * SILENCE_S
+@pytest.mark.parametrize(("delay_s", "most_s"), [(2, 2.5), (8, 11.5), (8 + LONG_WAIT_S, LONG_WAIT_S + 0.5)])
+def test_a_host_with_a_generator_that_always_stalls_is_always_waited_for_up_to_a_limit(delay_s, most_s, seed):
+    """It stalls in the preparation too, which the gate waits for during 5 s."""
+    cluster, stalled = with_a_generator_that_always_stalls(1000 * delay_s, seed)
+    left_out = set() if delay_s < LONG_WAIT_S else {stalled}
+    assert [out for _, out in outcomes(cluster)] == [left_out] * INTERVALS
+    assert max(clearing_s(cluster)) < most_s
 
 
 @pytest.mark.slow

@@ -23,7 +23,7 @@ from tests.protocol.street import (
     home_at,
     sharing_a_host,
 )
-from tests.protocol.support import once_at, play_until
+from tests.protocol.support import LONG_WAIT_S, once_at, play_until
 
 EVERYONE = {*range(GENERATORS + HOMES)}
 THIN_BYTES_A_S = 0.5e6 / 8
@@ -82,7 +82,7 @@ def test_a_home_that_withholds_its_keys_wins_no_time_from_a_pass_that_has_been_s
     street.slow_job(0, NotePass, 30.0)
     street.silence(0, lambda _: street.cluster.network.now > 3.0 + 6.0)
     assert street.outcomes[0][1] == {0, A_HOME}
-    assert street.clearing_s[0] < 6.0 + timeouts.REDIAL_S + 5.0
+    assert street.clearing_s[0] < 6.0 + timeouts.REDIAL_S + 5.0 + LONG_WAIT_S
 
 
 def test_homes_that_die_once_they_have_paid_are_timed_together():
@@ -91,7 +91,7 @@ def test_homes_that_die_once_they_have_paid_are_timed_together():
     for host in dead:
         street.silence(host, lambda _: street.cluster.network.now > 3.1)
     assert street.outcome(A_HOME, *dead).left_out <= {A_HOME, *dead}
-    assert street.clearing_s[0] < 4.5
+    assert street.clearing_s[0] < 4.5 + LONG_WAIT_S
 
 
 def test_a_slow_disk_that_is_still_saving_the_last_record_keeps_its_place():
@@ -131,13 +131,12 @@ def test_a_cell_that_is_asked_to_do_better_gets_time_for_that():
     assert street.outcome(A_HOME).left_out == {A_HOME}
 
 
-def test_a_total_that_comes_just_as_the_leader_would_ask_again_is_taken():
-    """The leader stops waiting after 4.7 s, and pauses for 0.25 s. A home that was lost is back by then."""
+def test_a_total_whose_seals_are_late_is_taken_though_a_home_that_it_lacks_is_back_by_then():
     street, plans = Street(deadline_s=20.0), set()
-    network = street.cluster.network
-    street.alter(A_HOME, object, lambda message: None if 3.0 < network.now < 5.0 else message)
-    street.delay("auditor", lambda _: max(0.0, 7.88 - network.now), m.Seals)
-    street.alter(LEADER, m.AskSeals, lambda ask: plans.add((ask.plan, network.now > 7.9)) or ask)
+    network, back_at = street.cluster.network, 5.0 + 20.0 / 4
+    street.alter(A_HOME, object, lambda message: None if 3.0 < network.now < back_at else message)
+    street.delay("auditor", lambda _: max(0.0, back_at + 2.88 - network.now), m.Seals)
+    street.alter(LEADER, m.AskSeals, lambda ask: plans.add(ask.plan) or ask)
     assert street.outcome(A_HOME).left_out == {A_HOME}
     assert len(plans) == 1
 

@@ -9,6 +9,7 @@ from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.jobs import ProveBids
 from hushgrid_testbed.faults.injection import Faults
 from tests.protocol.street import GENERATORS, LEADER, Street, home_at
+from tests.protocol.support import LONG_WAIT_S, USUAL_WAIT_S
 
 HOMES = 70
 ALL_HOMES = range(GENERATORS, GENERATORS + HOMES)
@@ -27,16 +28,13 @@ def silent_between(street: Street, hosts, from_s: float, to_s: float) -> None:
     street.alter(hosts, object, lambda said: None if from_s <= network.now - GATE_S < to_s else said)
 
 
-NO_WATCH = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a small fleet waits 3 s for it")
-
-
 @pytest.mark.slow
-@pytest.mark.parametrize("homes", [200, pytest.param(HOMES, marks=NO_WATCH)])
+@pytest.mark.parametrize("homes", [200, HOMES])
 def test_a_far_home_that_died_before_the_gate_costs_little_more_than_its_round_trip(homes):
     street = with_far_homes(homes)
     silent_between(street, min(FAR), -3.0, 100.0)
     assert street.outcome(min(FAR)).left_out == {min(FAR)}
-    assert street.clearing_s[0] < 2.0
+    assert street.clearing_s[0] < 2.0 + (USUAL_WAIT_S if homes == 200 else LONG_WAIT_S)
 
 
 @pytest.mark.parametrize(("from_s", "to_s"), [(-3.0, -1.0), (-1.0, 0.5), (0.0, 1.0)])
@@ -75,7 +73,7 @@ def test_a_chain_of_dead_neighbours_is_timed_together():
     for host in range(street.fleet.hosts):
         street.alter(host, m.Echo | m.HandIn | m.Branch, partial(dies, host))
     assert street.play().outcome(*chain).left_out == {*chain}
-    assert street.clearing_s[0] < 3.0  # one after another, they would take 4 s
+    assert street.clearing_s[0] < 3.0 + LONG_WAIT_S  # one after another, they would take 24 s or more
 
 
 def leaves_in_a_row(street: Street, count: int) -> list[int]:
@@ -121,7 +119,7 @@ def test_a_far_neighbours_key_is_on_its_way_while_a_dead_home_is_still_waited_fo
     street, _, dead = with_a_far_neighbour_of_a_near_home()
     street.silence_at_the_gate(dead)
     assert street.outcome(dead).left_out == {dead}
-    assert street.clearing_s[0] < 1.1  # a patience and then a round trip would take 1.2 s
+    assert street.clearing_s[0] < USUAL_WAIT_S + 0.5  # the wait and then a round trip would take 0.6 s more
 
 
 @pytest.mark.slow
@@ -156,7 +154,7 @@ def test_a_slow_disk_that_pays_late_gives_a_dead_home_no_more_time():
         street.slow_job(home, ProveBids, 0.9 + 0.15 * turn)
     street.alter(LEADER, m.Out, lambda said: out_at.append(street.cluster.network.now - GATE_S) or said)
     assert street.outcome(dead).left_out == {dead}
-    assert out_at[0] < 0.5 + 0.7  # the crowd's bids, and then one patience
+    assert out_at[0] < 0.5 + 0.7 + USUAL_WAIT_S  # the crowd's bids, and then one wait
 
 
 def test_a_root_that_dies_while_its_child_is_at_work_is_timed_meanwhile():
@@ -164,4 +162,4 @@ def test_a_root_that_dies_while_its_child_is_at_work_is_timed_meanwhile():
     street.slow_job(root.children[0], ProveBids, 2.0)
     street.silence(root.host, lambda _: street.cluster.network.now > 3.3)
     assert street.outcome(root.host).left_out == {root.host}
-    assert street.clearing_s[0] < 2.5  # one after the other, they would take 3.5 s
+    assert street.clearing_s[0] < LONG_WAIT_S + 1.0  # one after the other, they would take 2 s more

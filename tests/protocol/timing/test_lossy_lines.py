@@ -12,14 +12,11 @@ from hushgrid_testbed.faults.injection import Relay
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.protocol.simulated.support import cluster_for
 from tests.protocol.street import A_HOME, ALL_IN, Street, sharing_a_host
-from tests.protocol.support import clearing_s, outcomes, steady
+from tests.protocol.support import LONG_WAIT_S, clearing_s, outcomes, steady
 
 LOSS, FIRST_RESEND_S, HOSTS, INTERVALS = 0.05, 0.2, 8, 20
 GATE_S = 3.0
 LEGS = 2  # to the broker, and from it
-LOOKS_DEAD = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a dead host may cost only 2 s")
-FORGETS_STALLS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no cell remembers a stall")
-LOOKS_STALLED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like one that stalls")
 
 
 def played(stall_s, intervals):
@@ -86,7 +83,7 @@ def test_nor_are_a_third_of_the_hosts_whose_packets_are_all_lost_four_times():
     assert outcomes(stalling(dict.fromkeys((5, 6, 7), resending_s(4)))) == [("fresh", set())]
 
 
-@pytest.mark.parametrize("losses", [3, pytest.param(4, marks=FORGETS_STALLS)])
+@pytest.mark.parametrize("losses", [3, 4])
 def test_once_a_third_of_the_hosts_have_stalled_a_longer_stall_leaves_nobody_out(losses):
     cluster = stalling(*({host: resending_s(2)} for host in (4, 5, 6)), {7: resending_s(losses)})
     assert outcomes(cluster) == [("fresh", set())] * 4
@@ -96,25 +93,23 @@ def test_once_a_third_of_the_hosts_have_stalled_a_longer_stall_leaves_nobody_out
 def test_two_hosts_that_stall_win_a_third_no_time():
     cluster = stalling(*({host: resending_s(2)} for host in (5, 6, 5, 6)), {7: 30.0})
     assert outcomes(cluster)[-1] == ("fresh", {7})
-    assert clearing_s(cluster)[-1] < clearing_s(stalling({7: 30.0}))[0] + 0.1 < 2.0
+    assert clearing_s(cluster)[-1] < clearing_s(stalling({7: 30.0}))[0] + 0.1 < 2.0 + LONG_WAIT_S
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    ("stalled", "limit_s"), [pytest.param((5, 6, 5, 6), 1.5, marks=LOOKS_STALLED), ((4, 5, 6), 2.0)]
-)
+@pytest.mark.parametrize(("stalled", "limit_s"), [((5, 6, 5, 6), 1.5), ((4, 5, 6), 2.0)])
 def test_hosts_that_have_stalled_win_a_dead_one_no_time(stalled, limit_s):
-    assert clearing_s(stalling(*({host: resending_s(2)} for host in stalled), {7: 30.0}))[-1] < limit_s
+    cluster = stalling(*({host: resending_s(2)} for host in stalled), {7: 30.0})
+    assert clearing_s(cluster)[-1] < limit_s + LONG_WAIT_S
 
 
 @pytest.mark.slow
-def test_on_lossy_links_a_host_that_stays_silent_has_the_extra_time_only_once():
+def test_on_lossy_links_a_host_that_falls_silent_in_each_pass_costs_one_wait_each_time():
     cluster = stalling(*({host: resending_s(2)} for host in (4, 5, 6)), {7: 30.0}, {7: 30.0})
     assert outcomes(cluster)[-2:] == [("fresh", {7})] * 2
-    assert clearing_s(cluster)[-2] < 4.0 and clearing_s(cluster)[-1] < 1.5
+    assert clearing_s(cluster)[-2] < 4.0 + LONG_WAIT_S and clearing_s(cluster)[-1] < 1.5 + LONG_WAIT_S
 
 
-@FORGETS_STALLS
 @pytest.mark.parametrize("first_losses", [2, 3, 4])
 def test_the_one_home_on_a_lossy_line_is_not_left_out_again(first_losses):
     street, losses, plans = Street(intervals=4), [first_losses, 4, 0, 3], set()
@@ -129,20 +124,21 @@ def test_the_one_home_on_a_lossy_line_is_not_left_out_again(first_losses):
 
 
 @pytest.mark.slow
-def test_a_home_that_a_stall_has_left_out_of_a_large_fleet_has_time_for_as_long_a_one_at_the_next_gate():
+@pytest.mark.parametrize("losses", [2, 4])
+def test_a_home_of_a_large_fleet_keeps_its_place_though_it_stalls_in_each_pass(losses):
     street, plans = Street(homes=200, intervals=2), set()
 
     def stall_s(hand_in):
         is_the_first = hand_in.plan not in plans
         plans.add(hand_in.plan)
-        return resending_s(2) if is_the_first else 0.0
+        return resending_s(losses) if is_the_first else 0.0
 
     street.delay(A_HOME, stall_s, m.HandIn, queued=True)
-    assert street.outcomes == [("fresh", {A_HOME}), ALL_IN]
+    assert street.outcomes == [ALL_IN] * 2 and street.struck
 
 
 @pytest.mark.parametrize("form", ["tree", "cells"])
-@pytest.mark.parametrize("losses", [2, 3, pytest.param(4, marks=LOOKS_DEAD)])
+@pytest.mark.parametrize("losses", [2, 3, 4])
 def test_nor_is_a_home_left_out_for_its_first_stall(losses, form):
     street = Street(form)
     street.delay(
@@ -152,8 +148,7 @@ def test_nor_is_a_home_left_out_for_its_first_stall(losses, form):
     assert street.outcomes == [ALL_IN] and street.struck
 
 
-def test_a_dead_host_is_waited_for_little_longer_than_three_lost_packets_would_hold_up_a_live_one():
-    """Its patience is rounded up from that stall, and the echo clock is up to two rounds behind."""
+def test_a_dead_host_of_many_homes_costs_one_long_wait_more_than_a_live_one_that_loses_three_packets():
     dead, stalled = Street(host=sharing_a_host(8)), Street(host=sharing_a_host(8))
     dead.silence_at_the_gate(A_HOME)
     stalled.delay(
@@ -161,7 +156,7 @@ def test_a_dead_host_is_waited_for_little_longer_than_three_lost_packets_would_h
         lambda _: max(0.0, resending_s(3) + GATE_S - stalled.cluster.network.now) * bool(stalled.begun),
     )
     assert (dead.outcomes, stalled.outcomes) == ([("fresh", {A_HOME})], [ALL_IN])
-    assert dead.clearing_s[0] < stalled.clearing_s[0] + 0.3
+    assert dead.clearing_s[0] < stalled.clearing_s[0] + 0.3 + LONG_WAIT_S
 
 
 @pytest.mark.slow

@@ -11,7 +11,7 @@ from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.protocol.simulated.cells import HOSTS, cluster_of
 from tests.protocol.street import ALL_IN, GENERATORS, LEADER, Street
-from tests.protocol.support import clearing_s, once_at, outcomes, play_until
+from tests.protocol.support import LONG_WAIT_S, USUAL_WAIT_S, clearing_s, once_at, outcomes, play_until
 
 HOMES, GATE_S = 100, 20.0
 
@@ -21,7 +21,7 @@ def freeze(cluster, hosts) -> None:
         cluster.network.processes[Peer("host", host)].pause(1e6)
 
 
-def test_cells_that_had_their_totals_before_it_struck_do_not_wait_again_in_the_second_pass():
+def test_a_crowd_is_waited_for_in_one_pass_only_though_the_outage_reaches_another_cell_later():
     cluster = cluster_of(1, homes=3000, timetable=Timetable(None, intervals=1))
     early, late = {*range(1, HOSTS, 3)[:3]}, {*range(2, HOSTS, 3)[:3]}
 
@@ -32,10 +32,10 @@ def test_cells_that_had_their_totals_before_it_struck_do_not_wait_again_in_the_s
     once_at(cluster, "sending Begin", 0, strike)
     cluster.network.run_until(lambda: cluster.interval == 1, 100)
     assert outcomes(cluster) == [("fresh", early | late)] and cluster.ledger.records[0].passes == 2
-    assert timeouts.HURRY_AFTER_S < clearing_s(cluster)[0] < 22
+    assert LONG_WAIT_S < clearing_s(cluster)[0] < 22 + LONG_WAIT_S
 
 
-@pytest.mark.parametrize(("ahead_s", "waits_s"), [(20.0, 0.0), (0.01, timeouts.HURRY_AFTER_S)])
+@pytest.mark.parametrize(("ahead_s", "waits_s"), [(20.0, 0.0), (0.01, LONG_WAIT_S)])
 def test_homes_that_were_silent_all_through_the_preparation_have_had_their_time(ahead_s, waits_s):
     cluster, away = cluster_of(2, timetable=Timetable(60.0, EPOCH + 5, 60.0 * 4, 2)), {*range(1, 10)}
     play_until(cluster, 65 - ahead_s)
@@ -83,4 +83,5 @@ def test_homes_that_come_back_one_by_one_after_a_gate_do_not_hold_it_up():
     street.delay({*range(GENERATORS, GENERATORS + HOMES)} - away, 0.6, m.Ready)
     for turn, host in enumerate(sorted(away)):
         street.cluster.kill(Peer("host", host), down_s=0.1 + 0.25 * turn)
-    assert street.outcomes[2][0] == "fresh" and street.outcomes[2][1] < away and street.clearing_s[2] < 4
+    assert street.outcomes[2][0] == "fresh" and street.outcomes[2][1] < away
+    assert street.clearing_s[2] < 4 + USUAL_WAIT_S

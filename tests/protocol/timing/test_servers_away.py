@@ -4,6 +4,7 @@ from unittest.mock import patch
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids
@@ -15,6 +16,7 @@ from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.cluster import LEDGER
 from hushgrid_testbed.simulator.machines import EPOCH
 from hushgrid_testbed.simulator.nemesis import Nemesis
+from hushgrid_testbed.simulator.planted import BUGS
 from tests.protocol.simulated.support import leader_of
 from tests.protocol.street import (
     A_HOME,
@@ -159,6 +161,7 @@ def test_hosts_have_their_time_to_dial_a_broker_that_starts_long_after_the_leade
     for host in cluster.hosts:
         cluster.kill(host, away_s - 1 + 8.0 * (host == late))
     cluster.kill(LEADER, 0.5)
+    street.alter("host", m.Hello, lambda said: replace(said, running_s=None))
     with patch.object(Gates, "read_by", lambda *_: NO_DEADLINE):  # these hosts are only out of reach
         assert street.outcomes[-1] == ALL_IN
 
@@ -228,7 +231,7 @@ def test_it_gets_its_cell_back_once_it_is_mended_and_trying_that_costs_no_cleari
     for at_s in 2.9, 600.0, 670.0, 720.0:
         play_until(cluster, at_s)
         has_its_cell.append(bool(cluster.network._served[CONCENTRATOR]))
-    assert has_its_cell == [True, False, True, is_mended]
+    assert has_its_cell == [True, False, is_mended, is_mended]
     assert street.outcomes == [ALL_IN] * 13 and max(street.clearing_s[1:]) < 1
     assert not any(len(record.not_acted) for record in cluster.ledger.records)
 
@@ -278,11 +281,11 @@ def test_an_auditor_that_first_starts_after_a_gate_costs_that_interval_nothing()
 
 
 @pytest.mark.parametrize("terms", [{}, SPARE_SUPPLY], ids=["a shortage", "a higher price"])
-def test_the_judge_sees_what_a_generator_without_grace_costs(monkeypatch, terms):
-    monkeypatch.setattr(timeouts, "GRACE_SHARE", 0.0)
-    street = struck_at(
-        "Begin", lambda cluster: Nemesis(cluster).freeze_broker(GENERATOR, AWAY_S), "tree", **terms
-    )
+def test_the_judge_sees_what_a_generator_without_grace_costs(terms):
+    with BUGS["no-grace"]():
+        street = struck_at(
+            "Begin", lambda cluster: Nemesis(cluster).freeze_broker(GENERATOR, AWAY_S), "tree", **terms
+        )
     (finding,) = audit(street.cluster)
     assert "would differ with generator 0" in finding
 

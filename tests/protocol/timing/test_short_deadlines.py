@@ -20,7 +20,7 @@ from tests.protocol.street import (
     home_at,
     sharing_a_host,
 )
-from tests.protocol.support import once_at, play_until
+from tests.protocol.support import LONG_WAIT_S, once_at, play_until
 
 GATE_S = 3.0
 
@@ -41,13 +41,13 @@ def test_a_host_wins_no_time_for_its_bid_by_paying_something_else():
     street.silence(dead, lambda _: street.cluster.network.now > GATE_S + 2.0)
     street.alter(home.host, m.HandIn, lambda said: replace(said, bid=None))
     assert street.outcome(dead, home.host).left_out == {dead, home.host}
-    assert street.clearing_s[0] < 3.6
+    assert street.clearing_s[0] < 3.6 + LONG_WAIT_S
 
 
 def test_a_host_that_has_given_its_bid_gets_no_more_time_for_its_disk():
     street = Street(host=sharing_a_host(3), wrap=misbehaving(Peer("host", A_HOME), "withholds_its_row"))
     assert street.outcome(A_HOME).left_out == {A_HOME}
-    assert street.clearing_s[0] < 5.0
+    assert street.clearing_s[0] < 5.0 + LONG_WAIT_S
 
 
 @pytest.mark.slow
@@ -69,7 +69,7 @@ def test_a_host_that_spoils_a_total_and_withholds_its_evidence_is_in_no_second_p
     withholding = misbehaving(Peer("host", A_HOME), "withholds_evidence")
     street = Street("cells", fleet={"min_share": 0.9}, wrap=withholding)
     stalling = [street.cluster.network.processes[Peer("host", A_HOME + n)] for n in range(1, 5)]
-    once_at(street.cluster, "sending Begin", 0, lambda: [each.pause(4.0) for each in stalling])
+    once_at(street.cluster, "sending Begin", 0, lambda: [each.pause(4.0 + LONG_WAIT_S) for each in stalling])
     assert street.outcome(A_HOME).left_out == {A_HOME}
     assert street.begun[A_HOME].plan != street.begun[A_HOME + 2].plan
 
@@ -79,7 +79,7 @@ def test_a_host_that_never_pays_gets_no_third_plan_while_the_leader_waits_for_th
     withholding, plans = misbehaving(Peer("host", A_HOME), "withholds_its_bid"), set()
     street = Street("cells", fleet={"min_share": 0.9}, wrap=withholding)
     stalling = [street.cluster.network.processes[Peer("host", A_HOME + n)] for n in range(1, 5)]
-    once_at(street.cluster, "sending Begin", 0, lambda: [each.pause(4.0) for each in stalling])
+    once_at(street.cluster, "sending Begin", 0, lambda: [each.pause(4.0 + LONG_WAIT_S) for each in stalling])
     street.alter(A_HOME, m.HandIn, lambda said: plans.add(said.plan) or said)
     assert street.outcome(A_HOME).left_out == {A_HOME}
     assert len(plans) == 2
@@ -95,7 +95,7 @@ def test_a_home_that_lacks_the_last_record_gets_no_time_for_its_disk():
     street.alter(A_HOME, m.Ready, lambda said: replace(said, saving_s=None))
     network.after(GATE_S + 2.0, lambda: network.processes[LEADER].pause(18.0))
     assert street.outcomes[-1] == ("fresh", {A_HOME})
-    assert street.clearing_s[-1] < 2.5
+    assert street.clearing_s[-1] < 2.5 + LONG_WAIT_S
 
 
 def test_nobody_waits_for_it_again_until_it_has_taken_that_record():
@@ -123,7 +123,7 @@ def test_a_cell_does_not_wait_for_a_dead_home_if_one_that_it_had_lost_is_back():
     street.slow_job(dead, NotePass, 30.0)
     street.silence(dead, lambda _: network.now > GATE_S + 1.0)
     assert street.outcome(dead).left_out == {dead}
-    assert street.clearing_s[0] < 3.0
+    assert street.clearing_s[0] < 3.0 + LONG_WAIT_S
 
 
 def test_a_host_whose_answer_was_lost_is_asked_again_at_once():

@@ -21,6 +21,7 @@ from tests.protocol.street import (
     in_every_form,
     sharing_a_host,
 )
+from tests.protocol.support import LONG_WAIT_S
 
 ROUND_TRIP_S = 0.6
 AHEAD = {"first_gate_s": 20.0}
@@ -131,4 +132,4 @@ def test_a_large_home_two_seconds_away_on_a_thin_line_costs_under_seven_on_the_l
         street.silence_at_the_gate(A_HOME)
     if street.outcomes != [("fresh", {A_HOME} if dies else set())]:
         raise RuntimeError("other hosts took part than were alive")
-    assert street.clearing_s[0] < 7.0
+    assert street.clearing_s[0] < 7.0 + LONG_WAIT_S * dies

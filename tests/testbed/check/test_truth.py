@@ -39,12 +39,12 @@ MUST_RUN = [Row(0, "unit", -10, -20, 20, 60), *bids(1)[1:]]
         (bids(30), [1], "a shortage of 90 kW, and not a shortage of 60 kW"),
     ],
 )
-def test_a_servers_fault_excuses_no_false_answer_if_the_deadline_leaves_time(rows, absent, answer):
+def test_a_servers_fault_excuses_no_false_answer_whatever_the_deadline(rows, absent, answer):
     run = correct_run(Market(ROLES, [rows] * 3), left_out={1: absent})
     assert_clean(run, deadline_s=240.0)
     run.faults = [Fault(1, "broker_kill"), Fault(1, "broker_kill", absent, out_of_reach_s=30.0)]
     assert_breaks(run, 5, 1, f"there is {answer}", deadline_s=240.0)
-    assert not any(LEFT_OUT in each.what for each in run.judge(deadline_s=59.0).findings)
+    assert_breaks(run, 5, 1, f"there is {answer}", deadline_s=15.0)
 
 
 def test_not_acted_may_not_list_a_home_that_acted_unless_a_fault_kept_it_from_saying_so():

@@ -21,7 +21,7 @@ CAUGHT = {
 }
 # These take the full stories of `hushgrid simulate`. The last item is whether they need `--grid`.
 CAUGHT_IN_FULL = {
-    "no-grace": (30, "only because healthy agents were left out", False),
+    "no-grace": (12, "only because healthy agents were left out", False),
     "nobody-is-paid": (12, "not_acted lists an agent that followed", False),
     "orders-are-dropped": (2, "orders, and 1 were due", True),
     "cap-a-fifth-high": (4, "and the orders give", True),

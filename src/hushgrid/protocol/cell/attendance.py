@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.cell.absences import Absences
 from hushgrid.protocol.cell.copies import Copies
 from hushgrid.protocol.cell.history import History
 from hushgrid.protocol.resend import Resend
@@ -39,15 +40,24 @@ class Attendance:
         self.route = route
         self.connected: set[int] = set()
         self.history = History()
+        self.listen()
         self.copies = copies
         self._unanswered: dict[int, _Summons] = {}
         self._answered: set[int] = set()
         """Since all were last summoned."""
         self._left_at: dict[int, float] = {}
-        self.listening_since = self.summoned_all_at = self._newcomer_at = context.now()
+        self.summoned_all_at = self._newcomer_at = context.now()
         self.began_at = self._ticked_at = context.now()
-        self._woke_at = self.new_directory_at = -math.inf
+        self._woke_at = -math.inf
         self._unheard_since = math.inf
+
+    def listen(self) -> None:
+        """The cell has come to this node. Its hosts may have answered another meanwhile."""
+        self.listening_since = self._context.now()
+        self.absences = Absences(self._context.now, self.route, self._may_be_adopting)
+
+    def _may_be_adopting(self, host: int) -> bool:
+        return self.history.may_be_adopting(host, self._context.now())
 
     def begin(self, orders: m.Orders) -> None:
         self._settings = orders.settings
@@ -110,7 +120,7 @@ class Attendance:
         """Takes note of its answer."""
         if self._context.now() - self._unanswered.pop(host).first_sent_at > timeouts.PROMPT_HELLO_S:
             return False
-        self.history.note_hello(host)
+        self.history.seeds.note_hello(host)
         if host not in self._answered:  # only the first time, or one host could put a leader off for ever
             self._answered.add(host)
             self._newcomer_at = self._context.now()
@@ -125,25 +135,20 @@ class Attendance:
     def left_since(self, host: int, at: float) -> bool:
         return self._left_at.get(host, -math.inf) >= at
 
-    def gone_since(self, host: int, if_connected: float) -> float:
-        if host in self.connected:
-            return if_connected
-        return max(self._left_at.get(host, -math.inf), self.listening_since)
-
     def is_enough(self, heard: Set[int], hosts: Set[int]) -> bool:
         """Whether a new leader may begin, having heard from these of those."""
         if heard >= hosts:
             return True
         if self._context.now() < self.listening_since + timeouts.REDIAL_S:
             has_moved = self._orders.is_serving and len(heard) >= _NEARLY_ALL * len(hosts)
-            return has_moved and not (self.are_still_coming() or self._may_be_calling())
+            return has_moved and not (self._are_still_coming() or self._may_be_calling())
         most = 2 * len(heard) > len(hosts)
         if most and len(heard) >= len(self.connected):
             return True  # we have long been listening, so the rest are down, and not just slow to dial
         wait_s = self._settings.takeover_s if most else self._settings.rejoin_s
         return bool(heard) and self._context.now() - self._newcomer_at >= wait_s
 
-    def are_still_coming(self) -> bool:
+    def _are_still_coming(self) -> bool:
         """Returns whether a host has just answered for the first time."""
         return self._context.now() < self._newcomer_at + self._settings.silence_s
 
@@ -152,16 +157,6 @@ class Attendance:
         now, settings = self._context.now(), self._settings
         return now < self.listening_since + settings.takeover_s or any(
             now < summons.first_sent_at + settings.silence_s for summons in self._unanswered.values()
-        )
-
-    def may_be_dialling(self, host: int) -> bool:
-        """This node has just woken from a pause, or a new directory has just reset the host's link.
-
-        A directory that revokes a certificate ends every link that was made with it.
-        """
-        since_at = self._context.now() - self._settings.takeover_s
-        return self._woke_at > since_at or (
-            self.new_directory_at > since_at and self.left_since(host, since_at)
         )
 
     def has_just_gone(self, host: int, wait_s: float, waiting_since: float) -> bool:

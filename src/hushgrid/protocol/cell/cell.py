@@ -10,6 +10,8 @@ from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
+from msgspec.structs import replace
+
 from hushgrid.fleet.fleet import Fleet, runs_of_ascending
 from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import peers
@@ -27,6 +29,7 @@ from hushgrid.protocol.cell.roster import Roster
 from hushgrid.protocol.cell.step_poll import StepPoll
 from hushgrid.protocol.cell.waiting import Waiting
 from hushgrid.protocol.liars import name_a_liar
+from hushgrid.protocol.releases import can_join
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.work import Work, advance, until
 from hushgrid.protocol.world import Membership
@@ -174,17 +177,25 @@ class Cell:
         self._attendance.tick()
         if self._context.now() - self._tended_at >= timeouts.LEADER_TICK_S:
             self._tended_at = self._context.now()
+            self._attendance.absences.tick()
             self._tend()
         if self._summing:
-            self._summing.planner.tick()
+            self._summing.tick()
             if self._work is None:
                 self._summing.plan_ahead()
+                self._mind_a_wave(self._summing)
         if self._work is None or self._attendance.has_just_woken() or (reply := advance(self._work)) is None:
             return False
         self._reply, self._work = reply, None
         if self._is_stirred or isinstance(reply, m.Delivered):  # the next record says who has not acted
             self._health = None
         return True
+
+    def _mind_a_wave(self, summing: CellSumming) -> None:
+        """Many of the hosts that its total lacks may come back while the leader still waits for another."""
+        reply = self._reply
+        if isinstance(reply, m.Summed) and not reply.in_doubt and self._attendance.absences.is_a_wave:
+            self._reply = replace(reply, in_doubt=summing.hosts_in_doubt())
 
     @property
     def is_clearing(self) -> bool:
@@ -267,6 +278,7 @@ class Cell:
     def disconnected(self, host: int) -> None:
         self._is_stirred = True
         self.delivery.forget(host)
+        self._attendance.absences.note_gone(host)
         self._complaints.pop(host, None)
         if not self._attendance.connected:
             self._attendance.expect_an_answer()
@@ -283,7 +295,6 @@ class Cell:
 
     def receive(self, host: int, message: HostMessage) -> None:
         if isinstance(message, m.HandIn):
-            self._attendance.history.note_hand_in(host, self._context.now())
             self.delivery.hear_a_bid(host)
         if isinstance(message, m.Hello):
             self._is_stirred = True
@@ -329,8 +340,13 @@ class Cell:
         self.delivery.greet(host, hello, next(self._greetings))
         self._review(host)
         self._keep_its_copy(host, hello.standing)
-        if self._summing and self._summing.current:
-            self._summing.current.note_back(self._summing.fleet.own_host.get(host, -1))
+        self._note_that_it_is_back(host, math.inf if hello.running_s is None else hello.running_s)
+
+    def _note_that_it_is_back(self, host: int, running_s: float = math.inf) -> None:
+        orders = self.delivery.orders
+        running = self._running(orders)
+        gate_age_s = self.delivery.time() - running.gate_closed_at if running else -math.inf
+        self._attendance.absences.hear_that_it_is_back(host, running_s, gate_age_s)
 
     def _keep_its_copy(self, host: int, said: m.Acted) -> None:
         cell = self._fleets[-1]
@@ -350,6 +366,8 @@ class Cell:
     def _acted(self, host: int, acted: m.Acted) -> None:
         standing = self.delivery.hosts.get(host)
         if standing and standing.said.life == acted.life:
+            if acted.next_interval > standing.acted:
+                self._note_that_it_is_back(host)
             self.delivery.acted(host, acted)
             self._review(host)
             self._attendance.history.note_directory_held(host, acted.version, self._context.now())
@@ -484,10 +502,9 @@ class Cell:
                 behind &= not self._is_stuck(host)
                 if behind and delivery.orders.cannot_read and now < began_at + rejoin_s:
                     behind_since[host] = now  # it is not the host's fault
-                return behind and now < behind_since.setdefault(host, now) + settings.takeover_s
-            if settings.period_s is not None:
-                return self._attendance.may_be_dialling(host)
-            return not begun and self._attendance.has_just_gone(host, rejoin_s, began_at)
+                return behind and now < behind_since.get(host, began_at) + settings.takeover_s
+            may_be_back = settings.period_s is None and not begun
+            return may_be_back and self._attendance.has_just_gone(host, rejoin_s, began_at)
 
         return worth_waiting_for
 
@@ -515,6 +532,12 @@ class Cell:
                 at and at.hello.keeps_seeds and at.acted == interval and number not in self._complaints
             )
 
+        def cannot_join(host: int) -> bool:
+            number, delivery = cell.host_numbers[host], self.delivery
+            at = delivery.hosts.get(number)
+            has_other_protocol = at is not None and not can_join(at.hello, cell, interval)
+            return has_other_protocol or number in delivery.forked or delivery.has_wrong_clock(number)
+
         if self._summing and self._summing.interval == interval and self._summing.fleet is cell:
             return self._summing
         self._summing = CellSumming(
@@ -527,6 +550,7 @@ class Cell:
             is_up_to_date,
             is_saving,
             may_keep_seeds,
+            cannot_join,
         )
         return self._summing
 
@@ -539,24 +563,14 @@ class Cell:
             yield
         self._lacks_directory = False
         if self._settings.period_s and self._awaited_interval != request.announce.interval:
-            yield from self._await_hosts(inherited=False)
-        returning = Waiting(lambda: self._carrying - self.delivery.hosts.keys(), self._is_expected_back)
-        yield from until(lambda: not self._is_settling() and returning.is_over())
+            self._spread_the_masses()
+            self._gate_at, self._awaited_interval = self._context.now(), request.announce.interval
+        yield from until(lambda: not self._is_settling())
         self._spread_directory()  # only a host that has been sent it can be invited
         summing = self._summing_of(request.announce.interval, cell)
         summed = yield from summing.sum(request, self.delivery.orders.offset_s, asked_at)
         yield from until(lambda: request.prompt_only or not self.delivery.ask_for_lost_answers())
         return summed
-
-    def _is_expected_back(self, host: int) -> bool:
-        """With intervals back to back, the gate would have waited for one that went just after it."""
-        went_at_the_gate = (
-            self._settings.period_s is None
-            and not (self._summing and self._summing.current)
-            and self._attendance.left_since(host, self._gate_at)
-            and self._context.now() < self._gate_at + self._settings.takeover_s
-        )
-        return went_at_the_gate or self._attendance.may_be_dialling(host)
 
     def _broadcast(self, request: m.Deliver) -> Work[None]:
         summing, self._summing, self._complaints = self._summing, None, {}

@@ -22,11 +22,12 @@ from hushgrid.market.units import Ints
 from hushgrid.proof import Commitment, Member, Row, false_rows
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
-from hushgrid.protocol.cell.closing import FEW_HOSTS, Patience, Turnout, Verdict, turnout
+from hushgrid.protocol.cell.absences import Absences
+from hushgrid.protocol.cell.closing import Patience, Turnout, Verdict, turnout
 from hushgrid.protocol.cell.debtors import Debtors
-from hushgrid.protocol.cell.grace import Grace
+from hushgrid.protocol.cell.echoes import HOSTS_A_ROUND
 from hushgrid.protocol.cell.pass_times import Owed, PassTimes
-from hushgrid.protocol.cell.patience import MAY_BE_LEFT_OUT, USUAL, Missed, Pace, is_a_crowd
+from hushgrid.protocol.cell.patience import USUAL, Pace, is_a_crowd, weight_of
 from hushgrid.protocol.cell.proof_book import ProofBook, SealsOfASet
 from hushgrid.protocol.cell.roster import Roster
 from hushgrid.protocol.signing import is_signed_branch, was_signed_branch
@@ -64,7 +65,7 @@ class Setting:
     homes: Ints
     """By host: those that may take part."""
     homes_needed: int
-    were_left_out: dict[int, Missed]
+    were_left_out: set[int]
     """The last plan that they were in has waited for them in vain."""
     is_a_look: bool
 
@@ -76,15 +77,16 @@ class CellPass:
         membership: Membership,
         roster: Roster,
         setting: Setting,
-        grace: Grace,
+        absences: Absences,
+        not_ready: set[int],
+        on_loss: Callable[[int, m.Complaint], None],
         is_saving: Callable[[int], bool],
         times: PassTimes,
     ) -> None:
+        """The hosts that are `not_ready` could have had a place in the plan."""
         self.setting = setting
         self.present = set(setting.hosts)
         self.lost: set[int] = set()
-        self.back: set[int] = set()
-        """Those of the lost that have been heard since."""
         self.overdue: set[int] = set()
         """Those of the lost that answered, and did not pay."""
         self.bare: set[int] = set()
@@ -95,15 +97,16 @@ class CellPass:
         self._context = context
         self._membership = membership
         self._roster = roster
-        self._grace = grace
+        self._absences = absences
+        self._not_ready = not_ready
+        self._on_loss = on_loss
         self._is_saving = is_saving
         self._times = times
         self._fleet = roster.fleet
         self._spare_homes = int(setting.homes[[*setting.plan.roles]].sum()) - setting.homes_needed
         self._withouts = roster.withouts()
-        spare_s, usual_s = setting.pace.spare_s, 0.0 if setting.is_a_look else setting.pace.usual_s
         self._debtors = Debtors(
-            context, self._fleet, spare_s, weakly(self.patience), weakly(self._suspect), usual_s
+            context, self._fleet, setting.pace.spare_s, weakly(self.patience), weakly(self._suspect)
         )
         self._near = [host for host in sorted(setting.hosts) if not self._is_far(host)]
         self._has_most_bids = False
@@ -111,7 +114,6 @@ class CellPass:
         """The roots whose children have had their turn."""
         self._examination: Examination | None = None
         self._examined: set[int] = set()
-        self._due_at = math.inf
         self._not_begun: set[int] = set()
         """Those that may have lost their `Begin`. They get it again with their next ask."""
         self.behind: set[int] = set()
@@ -124,22 +126,29 @@ class CellPass:
         """Those that owed anything at the last review, and have paid nothing since."""
         self._gone: dict[int, m.Complaint] = {}
         """Those that will pay no more. Each is left out as soon as it owes anything."""
-        self._is_away: dict[int, bool] = {}
-        """By host whose silence has had grace: whether it has yet to be heard again."""
+        self._echoed: set[int] = set()
+        """Since the last review."""
+        self._sounded_at = -math.inf
+        self.is_held_up = False
+        """It waits for hosts whose patience is over, since they are in doubt, or most hosts are silent."""
 
-    def run(self, hurry_at: float, due_at: float) -> Work[m.CellTotal | NoTotal]:
-        """Until `hurry_at` it waits for the silent if they are a crowd, or more than it can spare."""
-        self._due_at = due_at
-        crowd = {*self._near} - self.setting.were_left_out.keys()
+    @property
+    def missing(self) -> set[int]:
+        """Returns the hosts that it has gone on without."""
+        return self._not_ready | self.lost
+
+    def run(self, is_the_last: bool) -> Work[m.CellTotal | NoTotal]:
+        """Unless it `is_the_last` plan, it breaks off if it loses a crowd."""
+        crowd = {*self._near} - self.setting.were_left_out
         self._debtors.have_been_asked(self.present - crowd, crowd)
         self._begin(self._in_order_of_beginning())
         self._not_begun = set(self.present)
         self._times.begin_a_plan()
-        return (yield from self.add_up(hurry_at))
+        return (yield from self.add_up(is_the_last))
 
-    def add_up(self, hurry_at: float) -> Work[m.CellTotal | NoTotal]:
+    def add_up(self, is_the_last: bool = True) -> Work[m.CellTotal | NoTotal]:
         """Doing it again mends a total that has been damaged since, and a replica that lacks the proofs."""
-        while (yield from self._collect(hurry_at)):
+        while (yield from self._collect(is_the_last)):
             self._times.reach("all_rows_s")
             total = self._total()
             seals = yield from self.book.seals(total.participants, one_by_one=self._examination is not None)
@@ -162,10 +171,10 @@ class CellPass:
         src, dst = ends_of(edge)
         return self.setting.ready[src].sent.get(dst, b"")
 
-    def _collect(self, hurry_at: float) -> Work[bool]:
+    def _collect(self, is_the_last: bool) -> Work[bool]:
         """Returns True once nothing is owed, or False once the pass is not worth finishing."""
         checked_at, expected = self._context.now(), 0
-        while not self._are_too_many(self.lost, hurry_at):
+        while not self._has_lost_too_many(is_the_last):
             if has_all_bids := self.present <= self.book.members.keys():
                 self._times.reach("all_bids_s")
             while has_all_bids and self.book.has_a_batch:
@@ -174,12 +183,11 @@ class CellPass:
                 checked_at = self._context.now()
                 self._check_proofs()
             if not ((owing := self._owing()) or self.tally.owing_branch):
-                return True
-            left_s = self._due_at - self._context.now()
-            self._debtors.spare_s = min(self.setting.pace.spare_s, timeouts.SPARE_SHARE * left_s)
+                return self._end_the_debts(has_all=True)
             to_ask, absent = self._debtors.review(owing, self.present, self._near)
             self._times.follow(owing, self._owed_by, self._debtors.silent_s)
-            silent = self._not_worth_a_wait(absent, hurry_at)
+            self._give_up_trees(absent.keys() & self._echoed & self._owing_branch)
+            silent = self._beyond_doubt(owing, absent)
             self.overdue.update(host for host in silent if absent[host] == "overdue")
             lost = sorted({*silent} | (owing & self._gone.keys()))
             self._times.leave_out(lost)
@@ -194,34 +202,38 @@ class CellPass:
                 yield
                 if self.book.has_a_batch and self._has_most_bids:
                     self._check_proofs()
-        return False
+        return self._end_the_debts(has_all=False)
 
-    def _not_worth_a_wait(self, absent: dict[int, Verdict], hurry_at: float) -> list[int]:
-        """Returns those of the absent that are left out now.
+    def _end_the_debts(self, has_all: bool) -> bool:
+        self.is_held_up = False
+        self._absences.end_a_plan()
+        return has_all
 
-        It waits for a crowd at work. Until `hurry_at` it also waits for a silent crowd, and for more hosts at
-        work than a pass can spare.
-        """
-        now = self._context.now()
-        at_work = {host for host, why in absent.items() if why == "overdue"}
-        are_too_many = len(at_work) > max(FEW_HOSTS, MAY_BE_LEFT_OUT / 2 * len(self.present))
-        are_too_many &= now < hurry_at and not self.setting.is_a_look
-        if are_too_many or is_a_crowd(len(at_work), len(self.present)):
-            absent = {host: why for host, why in absent.items() if why != "overdue"}
-        since = {h: None if h in at_work else now - self._debtors.silent_s(h) for h in absent}
-        covered = self._grace.covers(since)
-        self._is_away = dict.fromkeys(covered - at_work, True) | self._is_away
-        silent = sorted(absent.keys() - covered)
-        is_too_soon = (
-            now < hurry_at and silent and self._are_too_many(self.lost - self.back | {*silent}, hurry_at)
-        )
-        return [] if is_too_soon else silent
+    def _give_up_trees(self, roots: set[int]) -> None:
+        """A root that has bid and returns echoes is alive, so only the asks for its branch are being lost."""
+        for root in roots & self.book.members.keys():
+            self.tally.give_up_a_tree(root)
+            self._debtors.start_again(root)
 
-    def _are_too_many(self, lost: set[int], hurry_at: float) -> bool:
-        """No key is shown for a crowd that may soon be back, since the cell holds many of their rows."""
-        setting = self.setting
-        may_come_back = is_a_crowd(len(lost), len(setting.hosts)) and self._context.now() < hurry_at
-        return may_come_back or int(setting.homes[[*(lost | self.bare)]].sum()) > self._spare_homes
+    def _beyond_doubt(self, owing: set[int], absent: dict[int, Verdict]) -> list[int]:
+        """Returns those of the absent that are left out now. A look has no doubts."""
+        absences, echoed, self._echoed = self._absences, self._echoed, set()
+        if self.setting.is_a_look:
+            return sorted(absent)
+        absences.follow("pass", owing)
+        absences.follow("echo", self._debtors.doubted - echoed)
+        absences.note_at_work(at_work := {host for host, why in absent.items() if why == "overdue"})
+        in_doubt = absences.in_doubt(owing | self.missing) if absent else set()
+        if is_a_crowd(len(at_work), len(self.present)):  # a new plan would only begin their work again
+            in_doubt |= at_work
+        self.is_held_up = not in_doubt.isdisjoint(absent) or self._debtors.clock.outage_s > timeouts.CROWD_S
+        return sorted(absent.keys() - in_doubt)
+
+    def _has_lost_too_many(self, is_the_last: bool) -> bool:
+        """No key is shown for a crowd that has restarted, since the cell holds many of their rows."""
+        setting, gone = self.setting, self.lost & self._gone.keys()
+        is_worth_a_new_plan = is_a_crowd(len(gone), len(setting.hosts)) and not is_the_last
+        return is_worth_a_new_plan or int(setting.homes[[*(self.lost | self.bare)]].sum()) > self._spare_homes
 
     def _exclude_the_spoiler(self) -> None:
         """If the total is true since one host alone left the examination, that would spoil the next plan."""
@@ -259,12 +271,21 @@ class CellPass:
             self._times.reach("most_bids_s")
             roles = self.setting.plan.roles
             due = tally.owing_branch.difference(roles[host].parent for host in owing & tally.inside)
-            self._debtors.doubt(tally.owing_branch - due - owing)
+            if self._context.now() >= self._sounded_at + timeouts.A_HOMES_SILENCE:
+                self._sounded_at = self._context.now()
+                self._debtors.doubt(self._soon_to_owe(owing) - due - owing)
         owing.update(tally.owing_row, tally.owing_keys, tally.owing_cuts)
         self._debtors.expect(due - self._owing_branch - owing)
         self._owing_branch = due
         owing |= due
         return owing.union(examination.owing_evidence, examination.owing_seeds) if examination else owing
+
+    def _soon_to_owe(self, without_a_bid: set[int]) -> set[int]:
+        """Returns the roots. Once a few hosts hold up the pass, it adds those that would owe their keys."""
+        few = without_a_bid if self.is_held_up and len(without_a_bid) <= HOSTS_A_ROUND else ()
+        return self.tally.owing_branch | (
+            self.present & set().union(*map(self.setting.plan.neighbours_of, few))
+        )
 
     def _owed_by(self, host: int) -> Owed:
         """Returns the first of a debtor's debts."""
@@ -350,11 +371,11 @@ class CellPass:
         else:  # on a thin line, its branch may get ahead of its proof, and of its row
             rows = 2 + (self.book.will_be_long(host) if is_bidding else 1)
         rows += len(role.children) if role and gives_evidence else 0
-        weight = setting.pace.weight(self._fleet, host, setting.were_left_out.get(host))
+        weight = weight_of(self._fleet, host, setting.is_a_look)
         usual = setting.pace.patience(
             self._fleet, host, weight, setting.allowed_trips_s[host], probes, rows * is_sending
         )
-        if setting.is_a_look and weight == USUAL:
+        if weight == USUAL:
             return Patience(usual.silence_s / 2, usual.silence_s / 2, usual.trip_s)
         if is_bidding and not is_behind:
             return usual._replace(work_s=usual.work_s + 2 * timeouts.A_HOMES_WORK_S * self._is_saving(host))
@@ -368,18 +389,10 @@ class CellPass:
         self._gone.setdefault(host, complaint)
         self._awaited.discard(host)
 
-    def note_back(self, host: int) -> None:
-        """A host that has been away may only now learn of the pass, and needs its time to bid."""
-        if self._is_away.get(host):
-            self._is_away[host] = False
-            self._debtors.start_again(host)
-
     def hear(self, host: int, message: m.HandIn | m.Refusal | m.Echo) -> None:
-        self.note_back(host)
         if isinstance(message, m.Echo):
+            self._echoed.add(host)
             self._debtors.hear_an_echo(host, message)
-        elif host in self.lost:
-            self.back.add(host)
         elif message.plan != self.book.plan or host not in self.present or host in self._gone:
             return
         elif isinstance(message, m.Refusal):
@@ -448,6 +461,8 @@ class CellPass:
         ):
             raise Rejected("impossible_bid")
         self.book.take(host, bid)
+        if not self.setting.is_a_look:
+            self._absences.hear_a_bid(host)
         homes = self.book.members[host].homes
         if bid.lacks_cover or (homes and len(homes.agents) == 1):
             self._note_its_last_home(host, bid.lacks_cover)
@@ -514,6 +529,9 @@ class CellPass:
         self.present.discard(host)
         self.lost.add(host)
         self._roster.note(host, complaint)
+        if not self.setting.is_a_look:
+            self._absences.leave_out([host], of_its_plan=True)
+            self._on_loss(host, complaint)
         self._context.send(peers(self._fleet, [host]), m.Out(self.book.plan))
         self._leave_out(host)
 

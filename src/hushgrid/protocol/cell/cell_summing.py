@@ -1,12 +1,13 @@
 """One cell's part in one interval, under one directory: it runs each pass until its total will do.
 
 Whatever one host does is dealt with inside a pass. The one fallback is to run the pass again, with the same
-bids and seals and a new plan. That is for a crowd that was cut off, for homes that lost their cover, for a
-generator that has come back, for a total that fails by no host's fault, and for a leader that lacks homes.
+bids and seals and a new plan. That is for hosts in doubt that have come back, for a crowd that was lost, for
+homes that lost their cover, for a total that fails by no host's fault, and for a leader that lacks homes.
 """
 
 import math
 from collections.abc import Callable
+from functools import partial
 
 import numpy as np
 
@@ -14,14 +15,12 @@ from hushgrid.consensus.members import members_of
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import to_bitmap
 from hushgrid.fleet.names import Peer
-from hushgrid.market.units import MAX_AGENT_KW
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.auditor import looks
 from hushgrid.protocol.cell.attendance import Attendance
 from hushgrid.protocol.cell.cell_gossip import CellGossip
 from hushgrid.protocol.cell.cell_pass import CellPass, NoTotal
-from hushgrid.protocol.cell.grace import Grace
 from hushgrid.protocol.cell.pass_times import PassTimes
 from hushgrid.protocol.cell.patience import Pace, is_a_crowd
 from hushgrid.protocol.cell.planner import Planner
@@ -31,10 +30,10 @@ from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.work import Work, sleep
 from hushgrid.protocol.world import Membership
+from hushgrid.system.weak import weakly
 
 _RUNS = 3
 """Of a pass, for one request."""
-_SMALL_SUPPLY = 1 / 8
 
 
 class CellSumming:
@@ -52,7 +51,9 @@ class CellSumming:
         is_up_to_date: Callable[[int], bool],
         is_saving: Callable[[int], bool],
         may_keep_seeds: Callable[[int], bool],
+        cannot_join: Callable[[int], bool],
     ) -> None:
+        """A host `cannot_join` if it has shown that no wait would make it ready."""
         self.fleet = fleet
         self.interval = interval
         self.roster = Roster(fleet)
@@ -61,18 +62,19 @@ class CellSumming:
         self._membership = membership
         self._settings = settings
         self._attendance = attendance
-        self._history = attendance.history
-        self._history.begin(interval)
-        self._given_up_before = set(self._history.given_up)
-        self._began_at = context.now()
-        self._unanswered = {*filter(is_up_to_date, fleet.carrying)}
-        """The hosts that were here when it began to prepare, and have neither answered nor gone since."""
-        self._grace = Grace(context, fleet, attendance)
-        spare_s = max(settings.silence_s, timeouts.SPARE_SHARE * settings.deadline_s)
-        pace = Pace(settings.silence_s, spare_s, membership.fleet.home_count)
-        self.planner = Planner(context, self.roster, pace, self._history, is_up_to_date, may_keep_seeds)
+        self._absences = absences = attendance.absences
+        if (before := absences.cell) and interval != absences.interval:
+            attendance.history.trips.doubt({before.host_numbers[host] for host in absences.lost})
+        absences.begin(fleet, interval, settings)
+        pace = Pace(settings.silence_s, timeouts.spare_s(settings.silence_s, settings.deadline_s))
+        self.planner = Planner(
+            context, self.roster, pace, attendance.history, absences.away, is_up_to_date, may_keep_seeds
+        )
+        self.planner.take_over({*absences.lost}, absences.away() & absences.lost.keys())
         self._is_saving = is_saving
-        self.planner.take_over(self._own(self._history.lost), self._own(self._history.still_silent))
+        self._cannot_join = cannot_join
+        self._awaits_the_missing = False
+        self._followed_at = -math.inf
         self._gossip: CellGossip | None = None
         self._announce: m.Announce | None = None
         self._result: m.CellTotal | NoTotal | None = None
@@ -89,14 +91,21 @@ class CellSumming:
         preparation = self.planner.preparation
         awaits_a_crowd = is_a_crowd(len(preparation.awaited), len(preparation.invited))
         awaits_the_auditor = self.current is not None and self.current.book.is_auditor_away
-        return self._grace.is_being_given or awaits_a_crowd or awaits_the_auditor
+        has_doubts = self._awaits_the_missing or (self.current is not None and self.current.is_held_up)
+        return has_doubts or awaits_a_crowd or awaits_the_auditor
+
+    def tick(self) -> None:
+        self.planner.tick()
+        if self._context.now() >= self._followed_at + timeouts.TICK_S:
+            self._follow_the_preparation()
+
+    def _follow_the_preparation(self) -> None:
+        self._followed_at = self._context.now()
+        self._absences.follow("seeds", self.fleet.carrying - self.planner.preparation.ready.keys())
 
     def hear(self, host: int, message: m.Ready | m.Echo | m.Refusal | m.HandIn | m.Estimate) -> None:
         if isinstance(message, (m.Ready, m.Echo)):
             self.planner.preparation.hear(host, message)
-            if isinstance(message, m.Ready) and host in self.planner.preparation.ready:
-                self._history.still_silent.discard(self.fleet.host_numbers[host])
-                self._unanswered.discard(host)
         if self.current and isinstance(message, (m.HandIn, m.Refusal, m.Echo)):
             self.current.hear(host, message)
         if self._gossip and isinstance(message, (m.Estimate, m.Echo)):
@@ -109,14 +118,13 @@ class CellSumming:
     def forget(self, host: int) -> None:
         """It has gone, or restarted. A pass goes on asking it, since only its link may have been reset."""
         self.planner.preparation.forget(host)
-        self._unanswered.discard(host)
         if self._announce:
             self.planner.faltered.add(host)
 
     def plan_ahead(self) -> None:
         """A second pass has no more hosts than the first. It is rare after a look, and so is a third."""
         if (played := self.current) is None:
-            self.planner.plan_ahead(lambda: self.fleet.carrying, lambda: self._own(self._history.given_up))
+            self.planner.plan_ahead(lambda: self.fleet.carrying, self._absences.away)
         elif played.setting.is_a_look:
             self.planner.plan_ahead(lambda: self.fleet.carrying)
         elif played.setting.announce.number == 1 and self._membership.fleet.home_count < looks.FEWEST_HOMES:
@@ -124,34 +132,28 @@ class CellSumming:
 
     def sum(self, request: m.Sum, offset_s: float, asked_at: float) -> Work[m.Summed]:
         """`offset_s` is that of the market's time, in which the request is dated."""
-        began_at, hurry_at = self._context.now(), request.hurry_at - offset_s
+        began_at = self._context.now()
         self.roster.obey(request)
-        self.planner.tick(at_once=True)
-        if not self.planner.ready():
-            self._attendance.expect_an_answer()
-        if self.planner.preparation.awaited:
-            yield from self.planner.prepare()
         if not (is_asked_again := request.announce == self._announce):
             self._announce, self._again = request.announce, Resend()
             self.current = self._result = self._best = None
+            self._absences.end_a_plan()
             gate_at = request.announce.gate_closed_at - offset_s
             self._times = PassTimes(self._context.now, gate_at, asked_at, self.fleet.host_numbers)
-            self._grace.begin_a_pass(gate_at + self._settings.deadline_s)
-        self._grace.given_s = 0.0
-        missed = {*self.fleet.host[np.isin(self.fleet.agent_numbers, request.generators_missed)].tolist()}
-        yield from self._grace.await_the_missing(self._missing, self.planner.ready, missed)
+        self._follow_the_preparation()
+        missed = np.isin(self.fleet.agent_numbers, request.generators_missed)
+        self._absences.note_down(self.fleet.host[missed].tolist())
+        yield from self._await_the_missing(request)
         if self._is_worth_a_run(request):
-            if is_asked_again:  # after an outage hosts come back one by one
-                yield from self._await(self.roster.hosts() - self.planner.ready(), 0, hurry_at)
-                if self.planner.try_the_unreliable_again():
-                    self._best = None  # however many agents it has, it lacks that home
-            yield from self._run_until_good(request, hurry_at)
+            if is_asked_again and self.planner.try_the_unreliable_again():
+                self._best = None  # however many agents it has, it lacks that home
+            yield from self._run_until_good(request)
             self._again.sent(self._context.now())
-            if self._best and self._best[0] is not self.current:
-                self.current = self._best[0]
-                self._result = yield from self.current.add_up(-math.inf)
         elif self.current and isinstance(self._result, m.CellTotal):
-            self._result = yield from self.current.add_up(-math.inf)
+            self._result = yield from self.current.add_up()
+        if self._best and self._best[0] is not self.current and not self._in_doubt_without(self._best[0]):
+            self.current = self._best[0]
+            self._result = yield from self.current.add_up()
         return self._summed(self._context.now() - began_at)
 
     def gossip(self, request: m.RunGossip, give_up_at: float) -> Work[m.Gossiped]:
@@ -165,16 +167,24 @@ class CellSumming:
 
     # Running a pass.
 
-    def _put_off(self, hurry_at: float, due_at: float) -> float:
-        """Returns when to hurry, if the grace that has been given since the last call is not to count."""
-        given_s, self._grace.given_s = self._grace.given_s, 0.0
-        return min(due_at, hurry_at + given_s)
+    def _not_ready(self) -> set[int]:
+        hosts = self.roster.hosts() - self.planner.preparation.ready.keys()
+        return {host for host in hosts if not self._cannot_join(host)}
 
-    def _numbers(self, hosts: set[int]) -> set[int]:
-        return {self.fleet.host_numbers[host] for host in hosts}
-
-    def _own(self, numbers: set[int]) -> set[int]:
-        return {self.fleet.own_host[number] for number in numbers if number in self.fleet.own_host}
+    def _await_the_missing(self, request: m.Sum) -> Work[None]:
+        """Returns once each host that could take part is ready, or beyond doubt. A look waits for less."""
+        self.planner.tick(at_once=True)
+        if not self.planner.ready():
+            self._attendance.expect_an_answer()
+        while True:
+            yield from self.planner.prepare()
+            self._follow_the_preparation()
+            self._awaits_the_missing = not request.prompt_only and bool(
+                self._absences.in_doubt(self._not_ready())
+            )
+            if not self._awaits_the_missing:
+                return
+            yield from sleep(self._context, timeouts.TICK_S)
 
     def _is_worth_a_run(self, request: m.Sum) -> bool:
         ready = self.planner.ready()
@@ -185,94 +195,55 @@ class CellSumming:
         may_do_better = self._result is NoTotal.BROKEN_OFF or bool(ready & self._missing())
         return may_do_better and self._context.now() >= self._again.due_at
 
-    def _run_until_good(self, request: m.Sum, hurry_at: float) -> Work[None]:
-        due_at = math.inf if request.due_after_s is None else hurry_at + request.due_after_s
-        hurry_at = self._put_off(hurry_at, due_at)
-        hurry_s = hurry_at - self._context.now()
+    def _run_until_good(self, request: m.Sum) -> Work[None]:
         for runs_left in reversed(range(_RUNS)):
-            yield from self._await_a_crowd(hurry_at)
-            given_up, numbers = self._own(self._history.given_up), self.fleet.host_numbers
-            missed = {host: self._history.missed(numbers[host]) for host in given_up}
-            setting = yield from self.planner.plan(request, missed)
-            self._history.note_a_plan(self._numbers(setting.hosts), self._context.now())
-            self.roster.welcome({*setting.plan.roles})
-            self.current = played = CellPass(
-                self._context,
-                self._membership,
-                self.roster,
-                setting,
-                self._grace,
-                self._is_saving,
-                self._times,
-            )
-            self._attendance.expect_an_answer()
-            self._result = yield from played.run(hurry_at if runs_left else -math.inf, due_at)
-            if isinstance(self._result, m.CellTotal) and not (
-                self._best and self._best[1].agents > self._result.agents
-            ):
-                self._best = played, self._result
-            if setting.is_a_look:  # it has one plan, and costs no host its place or patience in the pass
+            played = yield from self._run_a_plan(request, is_the_last=not runs_left)
+            if played.setting.is_a_look:  # it has one plan, and costs no host its place in the pass
                 return
-            self.planner.faltered |= played.lost
+            is_flawed = isinstance(self._result, NoTotal) or bool(played.bare)
+            if not (runs_left and (is_flawed or self.hosts_in_doubt())):
+                break
+            yield from self._await_the_missing(request)
+            ready = self.planner.ready()
+            if self._homes_on(ready) < request.homes_needed or not (is_flawed or ready & played.missing):
+                break
+
+    def _run_a_plan(self, request: m.Sum, is_the_last: bool) -> Work[CellPass]:
+        absences = self._absences
+        awaiting = partial(self._await_the_missing, request)
+        setting = yield from self.planner.plan(request, absences.lately_slow(), awaiting)
+        not_ready = self._not_ready()
+        if not setting.is_a_look:
+            absences.leave_out(not_ready, of_its_plan=False)
+        self.roster.welcome({*setting.plan.roles})
+        self.current = played = CellPass(
+            self._context,
+            self._membership,
+            self.roster,
+            setting,
+            absences,
+            not_ready,
+            weakly(self._note_a_loss),
+            self._is_saving,
+            self._times,
+        )
+        self._attendance.expect_an_answer()
+        self._result = result = yield from played.run(is_the_last)
+        if isinstance(result, m.CellTotal) and not (self._best and self._best[1].agents > result.agents):
+            self._best = played, result
+        if not setting.is_a_look:
             for role in (setting.plan.roles[host] for host in played.bare):
                 self.planner.is_unreliable[[*played.lost.intersection([*role.out, *role.into])]] = True
-            for host in played.lost:
-                if self.roster.complaints[host] != "silent":
-                    self.planner.preparation.forget(host)
-                    continue
-                if host not in played.back:
-                    self.planner.preparation.doubt(host)
-            self._do_without_small_generators(played)
-            yield from self.planner.prepare(self.roster.hosts_with_generators())
-            silent = {host for host in played.lost if self.roster.complaints[host] == "silent"}
-            self._history.given_up -= self._numbers(setting.hosts)
-            self._history.given_up |= self._numbers(silent)
-            self._history.lost |= self._numbers(played.lost)
-            self._history.still_silent |= self._numbers(silent - self.planner.preparation.ready.keys())
-            hurry_at = self._put_off(hurry_at, due_at)
-            if self._result is NoTotal.BROKEN_OFF and (played.bare or played.back):
-                hurry_at = min(due_at, self._context.now() + hurry_s)  # as if the leader had asked again
-            if self._context.now() >= hurry_at or not self._could_be_better(played, request):
-                return
+        return played
 
-    def _do_without_small_generators(self, played: CellPass) -> None:
-        """Those that have stalled once would probably hold up the next plan too."""
-        roster = self.roster
-        missing = roster.hosts_with_generators() - played.present
-        stalled = [host for host in missing if roster.complaints.get(host) == "silent"]
-        if isinstance(self._result, m.CellTotal) and _share_of_supply(self.fleet, stalled) < _SMALL_SUPPLY:
-            roster.exclude_generators_on(stalled)
-
-    def _could_be_better(self, played: CellPass, request: m.Sum) -> bool:
-        lost_generators = self.roster.hosts_with_generators() - played.present
-        generator_is_back = lost_generators and lost_generators & self.planner.ready()
-        is_flawed = isinstance(self._result, NoTotal) or played.bare or generator_is_back
-        return bool(is_flawed) and self._homes_on(self.planner.expected) >= request.homes_needed
-
-    def _await_a_crowd(self, hurry_at: float) -> Work[None]:
-        """If a crowd has gone, a broker or a line has probably failed, and they are dialling another.
-
-        One that an earlier interval has waited for in vain is in a longer outage. One that has not answered
-        since the cell began to prepare has its time from then.
-        """
-        expected = self.planner.expected & self.roster.hosts()
-        still_away = self._own(self._given_up_before & self._history.given_up)
-        if is_a_crowd(len(gone := expected - still_away - self.planner.ready()), len(expected)):
-            if not is_a_crowd(len(gone - self._unanswered), len(expected)):
-                hurry_at = min(hurry_at, self._began_at + timeouts.HURRY_AFTER_S * self._settings.silence_s)
-            yield from self._await(gone, len(gone) / 2, hurry_at)
-            self.planner.expected = self.planner.ready()
-
-    def _await(self, hosts: set[int], enough: float, hurry_at: float) -> Work[None]:
-        """Returns once all are ready, or enough are and no more have followed for a while."""
-        most, quiet_at = -1, math.inf
-        while (back := len(hosts & self.planner.preparation.ready.keys())) < len(hosts):
-            now = self._context.now()
-            if back > most:
-                most, quiet_at = back, now + self._settings.takeover_s
-            if now >= hurry_at or (back >= enough and now >= quiet_at):
-                return
-            yield from sleep(self._context, timeouts.TICK_S)
+    def _note_a_loss(self, host: int, complaint: m.Complaint) -> None:
+        """The host is asked to get ready again, which shows whether it is alive."""
+        self.planner.faltered.add(host)
+        if complaint == "silent":
+            self.planner.preparation.doubt(host)
+        else:
+            self.planner.preparation.forget(host)
+        self._follow_the_preparation()
 
     def _homes_on(self, hosts: set[int]) -> int:
         return int(self.roster.homes()[[*hosts]].sum())
@@ -285,6 +256,16 @@ class CellSumming:
             return self.roster.hosts()
         with_homes = {*np.flatnonzero(self.roster.homes()).tolist()}
         return (self.roster.hosts() - self.current.present) | (with_homes - self.current.tally.inside)
+
+    def hosts_in_doubt(self) -> int:
+        """Returns how many of the hosts that its answer lacks may be healthy."""
+        self._follow_the_preparation()
+        if self.current is None or not isinstance(self._result, m.CellTotal):
+            return len(self.planner.ready() | self._absences.in_doubt(self._not_ready()))
+        return len(self._in_doubt_without(self.current))
+
+    def _in_doubt_without(self, played: CellPass) -> set[int]:
+        return self._absences.in_doubt(played.missing & self.roster.hosts())
 
     def _with_another_token(self) -> int:
         """A generator counts as the whole fleet, since the answer would be false without it."""
@@ -306,13 +287,5 @@ class CellSumming:
             took_s=round(took_s, 3),
             liars={self.fleet.host_numbers[h]: why for h, why in complaints.items() if why in m.PROVEN},
             times=self._times.report(),
+            in_doubt=self.hosts_in_doubt(),
         )
-
-
-def _share_of_supply(cell: Fleet, hosts: list[int]) -> float:
-    """Returns how much of the cell's generators these hosts have, by their ratings."""
-    if not hosts:
-        return 0.0
-    generators = np.flatnonzero(cell.generator & cell.active)
-    ratings_kw = np.clip(cell.rating_of(cell.agent_numbers[generators]), 1.0, MAX_AGENT_KW)
-    return float(ratings_kw[np.isin(cell.host[generators], hosts)].sum() / ratings_kw.sum())

@@ -1,18 +1,14 @@
-"""The one rule that says when a host is absent. It is made of pure functions.
+"""The rule that paces a cell's asks, and says when a host's patience is over. It is made of pure functions.
 
 A host that owes something is absent once it has been silent for its patience, or has answered without paying
 for its time to work. Both are measured in *counted time*, which passes one tick for each round of echoes that
-nearly all of the hosts that were drawn have returned. So a broker, a line or a server that is behind costs
-time, and no host its place. Asks go by the same clock, so overload makes no retries.
+nearly all of the hosts that were drawn have returned. So it stands while a broker, a line or a server is
+behind. Asks go by the same clock, so overload makes no retries.
 
-Lines that really lose packets hold up one host at a time, which no round shows. They cause *near misses*:
-answers that come late in a patience. Others may be on their way too, so nobody is absent until those
-have stopped coming.
-
+An absent host may yet be healthy. A pass goes on asking it for as long as `doubt` says so.
 journal/design/counted-rounds.md has the rules that lost.
 """
 
-import math
 from enum import IntEnum
 from typing import Literal, NamedTuple
 
@@ -23,10 +19,6 @@ FEW_HOSTS = 2
 _CROWD_SHARE = 1 / 8
 _PROMPT_ASKS = 3
 """They follow each other by a tick, so that a few lost messages leave time for an answer."""
-AFTER_A_NEAR_MISS = 1.5
-"""In usual patiences. It outlasts TCP's wait before it sends a packet for the third time."""
-_LATEST_MISS = 1.25
-"""In usual patiences, past a host's own."""
 
 
 class Turnout(IntEnum):
@@ -99,21 +91,12 @@ class Debt(NamedTuple):
 Verdict = Literal["silent", "overdue"]
 
 
-def verdict(debt: Debt, patience: Patience, counted_s: float, anew_at_s: float) -> Verdict | None:
-    """Returns why a debtor is absent, if it is. No time before `anew_at_s` counts against it."""
+def verdict(debt: Debt, patience: Patience, counted_s: float) -> Verdict | None:
+    """Returns why a debtor is absent, if it is."""
     now_s = counted_s + TICK_S / 2  # readings are sums of ticks, and so are inexact
-    if debt.silent_since_s is not None and now_s > max(debt.silent_since_s, anew_at_s) + patience.silence_s:
+    if debt.silent_since_s is not None and now_s > debt.silent_since_s + patience.silence_s:
         return "silent"
-    return "overdue" if now_s > max(debt.since_s, anew_at_s) + patience.work_s else None
-
-
-def is_a_near_miss(debt: Debt, patience: Patience, counted_s: float, usual_s: float) -> bool:
-    """Returns whether a host that answers now had under two thirds of a usual patience left.
-
-    One that is far later than that does not count, so hosts that take turns can't hold up a pass for long.
-    """
-    silent_s = -math.inf if debt.silent_since_s is None else counted_s - debt.silent_since_s
-    return -_LATEST_MISS * usual_s < patience.silence_s - silent_s < 2 / 3 * usual_s
+    return "overdue" if now_s > debt.since_s + patience.work_s else None
 
 
 def begun_by(debt: Debt, latest_s: float) -> Debt:
@@ -121,14 +104,6 @@ def begun_by(debt: Debt, latest_s: float) -> Debt:
     if debt.silent_since_s is None or (sooner_s := debt.silent_since_s - latest_s) <= 0:
         return debt
     return Debt(min(debt.since_s, latest_s), latest_s, debt.asks, debt.ask_at_s - sooner_s, debt.stood_s)
-
-
-def has_come_back(debt: Debt, clock: Clock, patience: Patience) -> bool:
-    """Returns whether a host that answers now would have been absent, if the clock had not stood.
-
-    Others may then be on their way back too, so their time starts anew.
-    """
-    return debt.silent_since_s is not None and clock.stood_s - debt.stood_s > patience.silence_s
 
 
 def pause_s(asks: int, waited_s: float, patience: Patience) -> float:

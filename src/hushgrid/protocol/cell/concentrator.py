@@ -68,7 +68,7 @@ class Concentrator:
 
     def serve(self, cells: list[int]) -> None:
         for cell in {*cells} - {*self.served}:
-            self._attendance(cell).listening_since = self._context.now()
+            self._attendance(cell).listen()
         self.served = cells
 
     def obey(self, orders: m.Orders) -> None:
@@ -226,9 +226,6 @@ class Concentrator:
         if new is old:
             return
         self._fleet = new
-        for number in self.served:
-            if new.cell(number).version != old.cell(number).version:
-                self._attendance(number).new_directory_at = self._context.now()
         for cell in self.cells.values():
             cell.follow_directory()
         for host in [host for host in self.connected if old.cell_of(host) != new.cell_of(host)]:

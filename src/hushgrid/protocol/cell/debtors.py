@@ -35,12 +35,10 @@ class Debtors:
         spare_s: float,
         patience: Callable[[int], Patience],
         suspect: Callable[[int], Iterable[int]] = lambda _: (),
-        usual_s: float = 0.0,
     ) -> None:
         """`spare_s` is the most that the deadline leaves for any one wait.
 
         It calls `suspect` for a host that may soon be absent, which returns those that would then owe more.
-        With the `usual_s` of a patience, it heeds near misses among the hosts that began as a crowd.
         """
         self.clock = Clock()
         self.spare_s = spare_s
@@ -51,15 +49,11 @@ class Debtors:
         self._debts: dict[int, Debt] = {}
         self._doubts: dict[int, Debt] = {}
         self._crowd: set[int] = set()
-        self._whole_crowd: frozenset[int] = frozenset()
-        self._crowd_left = 0
+        self._crowd_size = self._crowd_left = 0
         self._crowd_moved_at = -math.inf
         self._suspects: set[int] = set()
         """The silent hosts whose neighbours have been doubted."""
         self._absent: dict[int, Verdict] = {}
-        self._usual_s = usual_s
-        self._near_misses: set[int] = set()
-        self._anew_at_s = self._quiet_at_s = -math.inf
         self._stepped_at = self._echoed_at = -math.inf
         self._no_news_s = 0.0
         self._late_s = 0.0
@@ -69,11 +63,15 @@ class Debtors:
     def next_step_at(self) -> float:
         return self._stepped_at + TICK_S - self._late_s
 
+    @property
+    def doubted(self) -> Set[int]:
+        return self._doubts.keys()
+
     def have_been_asked(self, hosts: Iterable[int], crowd: Iterable[int] = ()) -> None:
         """Both have been told what they owe in some other way."""
         self._debts |= dict.fromkeys(hosts, self._new_debt())
         self._crowd = set(crowd)
-        self._whole_crowd, self._crowd_left = frozenset(self._crowd), len(self._crowd) + 1
+        self._crowd_size, self._crowd_left = len(self._crowd), len(self._crowd) + 1
 
     def expect(self, hosts: Iterable[int]) -> None:
         """They owe something that they will give unasked if they can, so they are left for a moment."""
@@ -88,24 +86,10 @@ class Debtors:
         self._doubts.pop(host, None)
         if has_paid:
             self._crowd.discard(host)
-        if (debt := self._debts.pop(host, None)) is None:
-            return
-        clock, patience = self.clock, self._patience(host)
-        if closing.has_come_back(debt, clock, patience) or (has_paid and host in self._absent):
-            self._anew_at_s = clock.counted_s
-        if self._is_another_near_miss(host, debt, patience):
-            self._quiet_at_s = clock.counted_s + min(closing.AFTER_A_NEAR_MISS * self._usual_s, self.spare_s)
-        if not has_paid:
-            pause_s = closing.pause_s(0, clock.counted_s - debt.since_s, patience)
+        if (debt := self._debts.pop(host, None)) and not has_paid:
+            clock = self.clock
+            pause_s = closing.pause_s(0, clock.counted_s - debt.since_s, self._patience(host))
             self._debts[host] = Debt(debt.since_s, None, 0, clock.counted_s + pause_s, clock.stood_s)
-
-    def _is_another_near_miss(self, host: int, debt: Debt, patience: Patience) -> bool:
-        """Each host counts once, and one alone says nothing about the lines."""
-        may_count = host in self._whole_crowd and host not in self._near_misses
-        if not (may_count and closing.is_a_near_miss(debt, patience, self.clock.counted_s, self._usual_s)):
-            return False
-        self._near_misses.add(host)
-        return len(self._near_misses) > 1
 
     def hear_an_echo(self, host: int, echo: m.Echo) -> None:
         """It ends the silence that a debtor has brought from a doubt. An ask needs its own answer."""
@@ -117,6 +101,7 @@ class Debtors:
     def start_again(self, host: int) -> None:
         """Whatever it still owes is a new debt, and is asked for at once."""
         self._debts.pop(host, None)
+        self._absent.pop(host, None)
 
     def ask_at_once(self, host: int) -> None:
         if debt := self._debts.get(host):
@@ -169,7 +154,7 @@ class Debtors:
         if len(left) < self._crowd_left:
             self._crowd_left, self._crowd_moved_at = len(left), now
         has_stopped = now > self._crowd_moved_at + min(timeouts.CROWD_S / 2, self.spare_s)
-        is_over = has_stopped or closing.turnout(len(left), len(self._whole_crowd)) is Turnout.NEARLY_ALL
+        is_over = has_stopped or closing.turnout(len(left), self._crowd_size) is Turnout.NEARLY_ALL
         self._crowd = set() if is_over else left
 
     def _step(self, present: Set[int]) -> Clock:
@@ -212,10 +197,7 @@ class Debtors:
         return due
 
     def _judge(self, hosts: Iterable[int]) -> dict[int, Verdict]:
-        counted_s, anew_at_s = self.clock.counted_s, self._anew_at_s
-        if counted_s < self._quiet_at_s:
-            return {}
-        found = ((h, closing.verdict(self._debts[h], self._patience(h), counted_s, anew_at_s)) for h in hosts)
+        found = ((h, closing.verdict(self._debts[h], self._patience(h), self.clock.counted_s)) for h in hosts)
         return {host: why for host, why in found if why}
 
     def doubt(self, hosts: Set[int]) -> None:

@@ -1,24 +1,18 @@
 """How long the `closing` rule waits for a host. It follows from the directory, ladder and round trip."""
 
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 from hushgrid.fleet.fleet import Fleet
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.closing import FEW_HOSTS, Patience
 
-MAY_BE_LEFT_OUT = 0.005
-"""Promise 5 allows this share of the homes, and no more."""
 _TRIPS, _MOST_TRIPS = 1.5, 4.5
-
-Missed = Literal["narrowly", "wholly"]
-"""How a host missed its last pass: it answered within a few seconds, or did not."""
 
 # A host's *weight* is how many of a home's patiences it gets.
 USUAL = 1.0
-_LEFT_OUT_LAST_TIME = 2.0
-"""So a home is not left out again and again, and a large host that is dead costs little."""
-MUCH_AT_STAKE = 3.75
-"""It outlasts a packet that TCP loses three times running."""
+"""In a look, or in gossip."""
+MUCH_AT_STAKE = timeouts.SHORT_SILENCE / timeouts.A_HOMES_SILENCE
+"""Its place in a total."""
 _MOVES_THE_PRICE = 12.5
 
 
@@ -27,23 +21,11 @@ class Pace(NamedTuple):
     """The tuning's. It scales every patience."""
     spare_s: float
     """The most that the deadline leaves for any one wait, beyond a single home's."""
-    homes: int
-    """Of the whole fleet."""
 
     @property
     def usual_s(self) -> float:
         """The patience for one near home."""
         return timeouts.A_HOMES_SILENCE * self.silence_s
-
-    def weight(self, cell: Fleet, host: int, missed: Missed | None) -> float:
-        """Much is at stake with a host of several homes, and in a fleet that can't spare a single one."""
-        agents = cell.host_sizes.item(host)
-        if agents > cell.host_homes.item(host):
-            return _MOVES_THE_PRICE
-        usual = MUCH_AT_STAKE if agents > 1 or MAY_BE_LEFT_OUT * self.homes < 1 else USUAL
-        if missed is None:
-            return usual
-        return _LEFT_OUT_LAST_TIME if missed == "wholly" else max(usual, _LEFT_OUT_LAST_TIME)
 
     def patience(
         self, cell: Fleet, host: int, weight: float, trip_s: float = 0.0, probes: int = 0, rows: int = 0
@@ -65,6 +47,12 @@ class Pace(NamedTuple):
         silence_s = max(least_s, for_trips_s, min(weight * usual_s, self.spare_s))
         work_s += probes * (agents * timeouts.WORK_S_AN_AGENT + (1 + generators) * timeouts.WORK_S_A_PROOF)
         return Patience(silence_s, max(silence_s, work_s + usual_s + trip_s + sending_s), trip_s)
+
+
+def weight_of(cell: Fleet, host: int, is_a_look: bool = False) -> float:
+    if (agents := cell.host_sizes.item(host)) > cell.host_homes.item(host):
+        return _MOVES_THE_PRICE
+    return USUAL if is_a_look and agents == 1 else MUCH_AT_STAKE
 
 
 def is_a_crowd(hosts: int, among: int) -> bool:

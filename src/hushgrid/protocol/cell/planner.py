@@ -17,7 +17,7 @@ from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell.cell_pass import Setting
 from hushgrid.protocol.cell.draft import Draft, Terms
 from hushgrid.protocol.cell.history import History
-from hushgrid.protocol.cell.patience import Missed, Pace
+from hushgrid.protocol.cell.patience import Pace
 from hushgrid.protocol.cell.preparation import Preparation
 from hushgrid.protocol.cell.roster import Roster
 from hushgrid.protocol.step import Context
@@ -34,14 +34,15 @@ class Planner:
         roster: Roster,
         pace: Pace,
         history: History,
+        away: Callable[[], Set[int]],
         is_up_to_date: Callable[[int], bool],
         may_keep_seeds: Callable[[int], bool],
     ) -> None:
         """`is_up_to_date` says whether a host is connected, and has the records and the directory."""
-        self._new_preparation = partial(Preparation, context, roster.fleet, pace, history, may_keep_seeds)
+        self._new_preparation = partial(
+            Preparation, context, roster.fleet, pace, history, away, may_keep_seeds
+        )
         self.preparation = self._new_preparation()
-        self.expected: set[int] = set()
-        """The hosts that have been invited, and have not been waited for in vain since."""
         self.without_cover: set[int] = set()
         """Those that the last plan lacks through no fault of their own."""
         self.faltered: set[int] = set()
@@ -60,9 +61,7 @@ class Planner:
     def tick(self, at_once: bool = False) -> None:
         if at_once or self._context.now() >= self._ticked_at + timeouts.TICK_S:
             self._ticked_at = self._context.now()
-            newcomers = {*filter(self._is_up_to_date, self.preparation.uninvited)}
-            self.expected |= newcomers
-            self.preparation.invite(newcomers)
+            self.preparation.invite(filter(self._is_up_to_date, self.preparation.uninvited))
         self.preparation.tick()
 
     def review(self, hosts: Iterable[int]) -> None:
@@ -74,10 +73,10 @@ class Planner:
     def ready(self) -> set[int]:
         return self.preparation.ready.keys() & self._roster.hosts()
 
-    def plan_ahead(self, among: Callable[[], Set[int]], given_up: Callable[[], Set[int]] = frozenset) -> None:
+    def plan_ahead(self, among: Callable[[], Set[int]], absent: Callable[[], Set[int]] = frozenset) -> None:
         """Draws up the plan that these hosts will probably need, so that the request finds it made.
 
-        If a home would lack cover, it first steps over the hosts that were `given_up` and are still away.
+        If a home would lack cover, it first steps over the hosts that are `absent`.
         """
         preparation = self.preparation
         news = preparation.heard_at, len(preparation.ready)
@@ -86,7 +85,7 @@ class Planner:
             self._drafted_at, self._drafted_on = self._context.now(), news
             if hosts := self.ready() & among():
                 in_the_way = cover_in(self._fleet).in_the_way
-                draft, away = self._draft_for(hosts), sorted(given_up() - hosts | in_the_way)
+                draft, away = self._draft_for(hosts), sorted(absent() - hosts | in_the_way)
                 if away and not preparation.stepped_over and draft.is_bare.any():
                     self._step_over(away)
                 else:
@@ -100,10 +99,10 @@ class Planner:
         for host in silent:
             self.preparation.doubt(host)
 
-    def prepare(self, hosts: Set[int] | None = None) -> Work[None]:
-        """Returns once each of these hosts that is here now is ready or absent. By default that is all."""
+    def prepare(self) -> Work[None]:
+        """Returns once each host that is here now is ready or absent."""
         self.tick(at_once=True)
-        awaited = self._fleet.carrying if hosts is None else hosts
+        awaited = self._fleet.carrying
         while awaited := awaited & self.preparation.awaited:
             yield
 
@@ -113,7 +112,9 @@ class Planner:
         self.is_unreliable[[*back]] = False
         return bool(back)
 
-    def plan(self, request: m.Sum, were_left_out: dict[int, Missed]) -> Work[Setting]:
+    def plan(
+        self, request: m.Sum, were_left_out: set[int], await_the_missing: Callable[[], Work[None]]
+    ) -> Work[Setting]:
         fleet, roster = self._fleet, self._roster
         is_cut_off = np.zeros(fleet.hosts, np.bool_)
         for preparations_left in reversed(range(_PREPARATIONS)):
@@ -126,7 +127,7 @@ class Planner:
             if request.prompt_only or not (preparations_left and self.without_cover and may_differ):
                 break
             self._step_over(stepped_over)
-            yield from self.prepare()
+            yield from await_the_missing()
         came_late = _among(draft.is_bare).intersection(self.preparation.stepped_over)
         self.faltered |= _among(draft.is_bare & is_cut_off) | came_late
         for host in _among(draft.is_bare & ~self.is_unreliable):

@@ -6,7 +6,7 @@ always has the hosts that a pass could begin with. Nothing here depends on a bid
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence, Set
 from functools import cache
 
 from hushgrid.fleet.fleet import Fleet
@@ -18,7 +18,7 @@ from hushgrid.protocol.cell.debtors import Debtors
 from hushgrid.protocol.cell.echoes import HOSTS_A_ROUND
 from hushgrid.protocol.cell.history import History
 from hushgrid.protocol.cell.lasting_seeds import Agreement
-from hushgrid.protocol.cell.patience import MUCH_AT_STAKE, Pace
+from hushgrid.protocol.cell.patience import Pace, weight_of
 from hushgrid.protocol.resend import Resend
 from hushgrid.protocol.step import Context
 from hushgrid.system.weak import weakly
@@ -31,6 +31,7 @@ class Preparation:
         fleet: Fleet,
         pace: Pace,
         history: History,
+        away: Callable[[], Set[int]],
         may_keep_seeds: Callable[[int], bool],
         stepped_over: Sequence[int] = (),
     ) -> None:
@@ -43,7 +44,7 @@ class Preparation:
         """Those that are neither ready nor absent."""
         self.ready: dict[int, m.Ready] = {}
         self.changed_at = self.heard_at = context.now()
-        """When a host last became ready, and when one last answered."""
+        """When a host last became ready or got a seed, and when one last answered."""
         self.has_seen_a_restart = False
         """A host has lost its seeds since it was ready. Only a new preparation mends its edges."""
         self._said: dict[int, m.Ready] = {}
@@ -54,7 +55,7 @@ class Preparation:
         self._fleet = fleet
         self._pace = pace
         self._debtors = Debtors(context, fleet, pace.spare_s, cache(weakly(self._patience)))
-        self._controls = [h for h in sorted(fleet.carrying) if fleet.host_numbers[h] not in history.given_up]
+        self._controls = sorted(fleet.carrying - away())
         """They get the echoes. A crowd in a long outage would stop the clock in every preparation."""
         self._absent: set[int] = set()
         self._absent_asked_at = self._tick_at = -math.inf
@@ -124,6 +125,8 @@ class Preparation:
             self._lacking[host] = Resend()
         elif len(message.heard) < len(self.ready[host].heard):
             return  # a later one has overtaken it
+        elif len(message.heard) > len(self.ready[host].heard):
+            self.changed_at = now
         self.has_seen_a_restart |= self._said.get(host, message).exchange != message.exchange
         self.ready[host] = self._said[host] = message
         self._debtors.hear(host, has_paid=True)
@@ -140,9 +143,7 @@ class Preparation:
         )
 
     def _patience(self, host: int) -> Patience:
-        """Until a host has answered, it may be a far one."""
-        weight = max(MUCH_AT_STAKE, self._pace.weight(self._fleet, host, missed=None))
-        return self._pace.patience(self._fleet, host, weight)
+        return self._pace.patience(self._fleet, host, weight_of(self._fleet, host))
 
     def _have_seeds_sent_again(self) -> None:
         now, lacking = self._context.now(), defaultdict(list)

@@ -76,6 +76,3 @@ class Roster:
     def exclude_generator(self, host: int, generator: Member, complaint: m.Complaint) -> None:
         self.note(host, complaint)
         self._excluded[np.searchsorted(self.fleet.agent_numbers, generator.number)] = True
-
-    def exclude_generators_on(self, hosts: list[int]) -> None:
-        self._excluded |= self.fleet.generator & np.isin(self.fleet.host, hosts)

@@ -98,6 +98,7 @@ class Clearing:
         if self._context.now() >= self.gate.deadline_at:
             self.verdict = Verdict(self._auditor.stale_reason or self.summing.reason)
             self._auditor.drop()
+            self.summing.note_the_deadline()
             return True
         next(self._work, None)
         return self.phase.now is ClearingPhase.DECIDED
@@ -253,8 +254,6 @@ class Clearing:
         except Rejected:
             log.error("the auditor's openings are not borne out by its proof; test its machine and this one")
             return self._end_pass("unproved")
-        if verdict.bracket is None and self.summing.lacks_a_cell:
-            return self._decide(Verdict("deadline"))  # with that cell there may be no imbalance, or another
         if verdict.bracket and self._context.now() + round_trip_s >= self.gate.deadline_at:
             return self._decide(Verdict("deadline"))  # once signed it would stand, too late to be acted on
         verdict, answers = yield from self._with_steps(verdict)

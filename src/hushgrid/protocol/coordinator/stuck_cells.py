@@ -56,7 +56,8 @@ class StuckCells:
             self._held_up_at[cell] = math.inf
         elif cell in self._held_up_at:
             self._held_up_at[cell] = min(self._held_up_at[cell], now)
-        has_answered = _has_a_total(reply) or (isinstance(reply, m.Summed) and state.unheard_s)
+        has_no_host = isinstance(reply, m.Summed) and state.unheard_s > timeouts.PAUSE_S
+        has_answered = _has_a_total(reply) or has_no_host
         if has_answered and cell in self._owes_since:
             self._took_s[cell] = self._taken_s(cell)
             del self._owes_since[cell]

@@ -2,7 +2,7 @@
 
 Each cell deals with its own hosts. The leader only asks again, and a cell then does better if it can. So a
 cell that moves, a crowd that comes back and an auditor that has lost its proofs all cost time, and no pass.
-A late cell is left out, unless the fleet needs its homes or it has a generator: see `lateness`.
+It waits for every cell, until the deadline if need be. `opening` says when the totals will do.
 """
 
 import logging
@@ -16,7 +16,6 @@ from msgspec.structs import replace
 from hushgrid.consensus.masks import SECRET_ROUNDS
 from hushgrid.consensus.members import generators_among
 from hushgrid.fleet.directory import MAX_AGENTS
-from hushgrid.fleet.fleet import Fleet
 from hushgrid.fleet.graph import from_bitmap, to_bitmap
 from hushgrid.market.search import Search
 from hushgrid.market.units import Flags, Floats
@@ -24,11 +23,10 @@ from hushgrid.proof import Commitment, Row, false_rows
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.auditor import rules
-from hushgrid.protocol.cell.patience import is_a_crowd
 from hushgrid.protocol.coordinator.assignment import OWN
 from hushgrid.protocol.coordinator.cells import Cells
 from hushgrid.protocol.coordinator.election import CLEARLY_MORE
-from hushgrid.protocol.coordinator.lateness import Lateness
+from hushgrid.protocol.coordinator.opening import CellEvidence, Objection, Standing, objection
 from hushgrid.protocol.coordinator.resources import Resources
 from hushgrid.protocol.coordinator.sealed_totals import SealedTotals
 from hushgrid.protocol.coordinator.verdict import Gate
@@ -43,7 +41,7 @@ Outcome = Literal["decided", "price_missed", "overtaken", "unproved"]
 """How a pass ended. docs/protocol.md says what each means."""
 
 _HELD_BELOW_SHARE = 0.6  # of the agents
-_MAY_SIT_OUT = 0.005  # of the homes, for want of cover. It is all that promise 5 allows
+_MANY_HOSTS = 8
 _MAY_HAVE_ANOTHER_TOKEN = 0.002  # of the agents
 
 
@@ -60,16 +58,14 @@ class Summing:
         self.totals: dict[int, m.CellTotal] = {}
         """By cell, of that pass. A cell with no participant has none."""
         self._summed: dict[int, m.Summed] = {}
-        self._without_cover: dict[int, int] = {}
-        """By cell, as it last said in this pass. That stands while it is asked again."""
         self._counted: dict[tuple[int, bytes], tuple[int, int]] = {}
         """By cell and bitmap: how many agents it has, and how many homes."""
-        self._lateness = Lateness(resources, cells, gate)
+        self._unproved: set[int] = set()
+        """The cells whose newest totals the auditor has not borne out."""
+        self._in_an_outage: set[int] = set()
         self._own_passes = 0
-        self._crowd_had_s = 0.0
-        """For how long a cell has waited in vain for a crowd, in an earlier pass."""
         self._has_held = self._may_fall = False
-        self._lacked_homes = self._lacked_a_cell = False
+        self._lacked_homes = False
         self._too_late: dict[int, Flags] = {}
         """By cell: the homes that the auditor would refuse, since sets only shrink."""
         self._new_homes: dict[int, Flags] = {}
@@ -89,44 +85,40 @@ class Summing:
             self.reason = "no_certificate"
             return None
         announce, began_at = self.announce or self._begin_a_pass(standing), self._context.now()
-        were_all_proved, self._may_fall = True, standing.may_fall
-        self._lateness.begin_a_pass()
-        self._ask(announce, spent_s=self._crowd_had_s)
+        self._may_fall = standing.may_fall
+        self._ask(announce)
         yield from self._ask_the_auditor(announce)  # it refuses at once a pass that it would never open
-        yield from self._await_cells(began_at)
+        yield from self._await_cells()
         while not self._is_given_up():
             self._mind_an_outage(began_at)
-            settled: Collection[int] = ()
-            if not (self._shortfall() or self._awaits_the_rest()):
+            awaits_the_rest = self._awaits_the_rest()
+            if not (self._objection() or awaits_the_rest):
                 self._resources.stopwatch.begin("checking")
                 proved = yield from self._borne_out(announce)
-                is_whole = len(proved) == len(self.totals)
-                if were_all_proved and not is_whole:  # so a cell has time to send its proofs again
-                    were_all_proved = False
-                    self._lateness.start_again()
-                self.totals = {cell: total for cell, (total, _) in proved.items()}
-                settled = () if is_whole or self._shortfall() else proved
-                is_good = not self._shortfall() and (
-                    is_whole or self._context.now() >= self._lateness.late_at()
-                )
-                if is_good and (yield from self._hold_if_thin()):
-                    self._lateness.start_again()  # or a cell that tries to do better would be lost whole
-                elif is_good:
-                    self.reason = "deadline"
-                    self._cells.outage_at = -math.inf
-                    self._lacked_a_cell = bool(self._unheard())
-                    sealed = SealedTotals.of(self._fleet, announce, self._search.window, proved)
-                    liars = {host: why for each in self._summed.values() for host, why in each.liars.items()}
-                    return replace(sealed, liars=liars)
-            else:
-                self._lateness.start_again()  # likewise
+                self._unproved = self.totals.keys() - proved.keys()
+                if not (self._objection() or (yield from self._hold_if_thin())):
+                    return self._sealed(announce, proved)
             self._resources.stopwatch.begin("summing")
-            self._note(self._shortfall())
+            self._note(reason := self._objection())
+            is_about_a_few = reason in ("deadline", "no_certificate") and not awaits_the_rest
+            settled = [cell for cell in self._summed if is_about_a_few and self._standing(cell) == "whole"]
+            self._cells.pass_on_the_unheard(self._summed.keys() - self.totals.keys())
             yield from sleep(self._context, timeouts.SUM_AGAIN_AFTER_S)
             if self._cells.replies(m.Summed).keys() <= self._summed.keys():  # a new answer is judged first
                 self._ask(announce, settled)
-            yield from self._await_cells(began_at)
+            yield from self._await_cells()
         return None
+
+    def _sealed(self, announce: m.Announce, proved: dict[int, tuple[m.CellTotal, m.CellSum]]) -> SealedTotals:
+        self.reason = "deadline"
+        self._cells.outages.too_few_at = -math.inf
+        sealed = SealedTotals.of(self._fleet, announce, self._search.window, proved)
+        liars = {host: why for each in self._summed.values() for host, why in each.liars.items()}
+        return replace(sealed, liars=liars)
+
+    def note_the_deadline(self) -> None:
+        if self.announce:
+            self._cells.outages.note_a_deadline(self._unanswered())
 
     @property
     def has_begun(self) -> bool:
@@ -149,9 +141,6 @@ class Summing:
 
     def end_pass(self, outcome: Outcome) -> None:
         self.log(outcome)
-        for cell, summed in self._summed.items():
-            if is_a_crowd((homes := self._fleet.cell(cell).home_count) - self._homes(cell), homes):
-                self._crowd_had_s = max(self._crowd_had_s, summed.took_s)
         self.announce, self.totals, self._summed = None, {}, {}
 
     def log(self, outcome: Outcome) -> None:
@@ -185,7 +174,7 @@ class Summing:
         self._new_homes = {cell: own for cell, own in new_homes if own.any()}
         so_far = [each.exact for each in standing.openings]
         blurred_left = rules.openings_left(so_far, fleet.limits, exact=False) if standing.may_blur else 0
-        self.totals, self._summed, self._without_cover = {}, {}, {}
+        self.totals, self._summed = {}, {}
         self.announce = self.announcement(self._search.ladder(blurred_left), standing)
         self.passes = self.announce.number
         # The cells may have gone on with an earlier leader's pass. If it is the one that is due, it will do.
@@ -197,83 +186,49 @@ class Summing:
             self.announce, self.passes = exact, exact.number
         return self.announce
 
-    def _ask(self, announce: m.Announce, settled: Collection[int] = (), spent_s: float = 0.0) -> None:
-        """It asks each cell that has an agent left to take part. That may make it run a new plan.
-
-        An outage may have missed the last pass of some cells. They wait `spent_s` less for their crowds.
-        """
+    def _ask(self, announce: m.Announce, settled: Collection[int] = ()) -> None:
+        """It asks each cell that has an agent left to take part. That may make it run a new plan."""
         whole, fewest_homes, requests = self._fleet, self._fewest_homes(), {}
-        now, time, usual_s = self._context.now(), self._resources.time.read(), self._hurry_s()
-        late_at = self._lateness.late_at()
+        spare_s = timeouts.spare_s(self._tuning.silence_s, self._gate.deadline_s)
+        hurry_at = self._resources.time.read() + min(timeouts.LONG_SILENCE, spare_s)
         missed = self._gate.generators_missed
-        most_s = timeouts.SUMMING_SHARE * max(0.0, self._gate.deadline_at - now)
         for cell in map(whole.cell, whole.cells):
             too_late = self._too_late.get(cell.cell_number)
             if cell.agent_count > (0 if too_late is None else too_late.sum()):
-                homes_needed = fewest_homes - whole.home_count + cell.home_count
-                can_do_without = homes_needed <= 0 and cell.agent_count == cell.home_count
-                hurry_s = max(0.0, usual_s - spent_s) if cell.agent_count == cell.home_count else usual_s
-                due_in_s = late_at - now if can_do_without and late_at > now + hurry_s else most_s
                 requests[cell.cell_number] = m.Sum(
                     announce=announce,
                     version=cell.version,
-                    homes_needed=homes_needed,
-                    hurry_at=time + hurry_s,
+                    homes_needed=fewest_homes - whole.home_count + cell.home_count,
+                    hurry_at=hurry_at,
                     generators_out=self._gate.operator.generators_out,
                     too_late=b"" if too_late is None else to_bitmap(too_late),
-                    due_after_s=max(0.0, min(due_in_s, most_s) - hurry_s),
                     generators_missed=missed,
                 )
         self._cells.ask(requests, settled)
 
-    def _hurry_s(self) -> float:
-        """Returns how long a cell may now spend on waiting for hosts that are not there."""
-        left_s = max(0.0, self._gate.deadline_at - self._context.now())
-        return min(timeouts.HURRY_AFTER_S * self._tuning.silence_s, timeouts.SPARE_SHARE * left_s)
-
-    def _await_cells(self, began_at: float) -> Work[None]:
-        """Returns once all have replied, or the rest are late, or it is time to ask again.
-
-        If enough cells took long, the rest get as long again, since they probably share the cause. No cell
-        is asked again while the others may yet bring enough, since it would give up its total for a new plan.
-        """
-        now, replies, has_enough = self._context.now, -1, False
-        ask_again_at = over_at = now() + self._hurry_s()
-        look_at = now()
-        while True:
-            is_over = self._cells.have_replied()
-            if is_over or now() >= min(look_at, over_at):
-                summed, look_at = self._cells.replies(m.Summed), now() + timeouts.LEADER_TICK_S
-                if is_over or len(summed) != replies:
-                    replies = len(summed)
-                    self._take(summed)
-                    has_enough = not self._shortfall()
-                    over_at = now() + min(now() - began_at, self._hurry_s()) if has_enough else ask_again_at
-                self._lateness.tick()
-                if has_enough or self._may_become_enough():
-                    over_at = max(over_at, self._lateness.late_at())
-                if is_over or now() >= over_at:
+    def _await_cells(self) -> Work[None]:
+        """Returns once all have replied, but for those in an outage."""
+        look_at = self._context.now()
+        while not self._cells.have_replied():
+            if self._context.now() >= look_at:
+                look_at = self._context.now() + timeouts.LEADER_TICK_S
+                self._take(self._cells.replies(m.Summed))
+                if self._unanswered() <= self._in_an_outage:
                     return
             yield
-
-    def _may_become_enough(self) -> bool:
-        unheard = sum(cell.home_count for cell in self._unheard())
-        return bool(self.totals) and sum(map(self._homes, self.totals)) + unheard >= self._fewest_homes()
+        self._take(self._cells.replies(m.Summed))
 
     def _take(self, summed: dict[int, m.Summed]) -> None:
-        self._summed = summed
+        cells = self._cells
+        cells.outages.note_answers(summed)
+        self._in_an_outage = cells.outages.cells(cells.states, cells.runners) & cells.asked.keys()
+        self._summed, self._unproved = summed, set()
         self.totals = {
             cell: each.total for cell, each in summed.items() if each.total and self._has_any(cell)
         }
-        self._without_cover |= {cell: self._count_uncovered(cell, each) for cell, each in summed.items()}
 
-    @property
-    def lacks_a_cell(self) -> bool:
-        """Whether it has done without a cell that was late."""
-        return self.announce is not None and self._lacked_a_cell
-
-    def _unheard(self) -> list[Fleet]:
-        return [self._fleet.cell(cell) for cell in self._cells.asked.keys() - self._summed.keys()]
+    def _unanswered(self) -> set[int]:
+        return self._cells.asked.keys() - self._summed.keys()
 
     def _ask_the_auditor(self, announce: m.Announce) -> Work[dict[int, m.CellSum]]:
         sets = {cell: total.participants for cell, total in self.totals.items()}
@@ -342,34 +297,45 @@ class Summing:
         return self._fleet.fewest_homes_at(self._gate.interval, yet_to_run, must_fall)
 
     def _lacking(self) -> int:
-        """Returns how many homes of the cells that have answered are in no total."""
-        return sum(self._fleet.cell(cell).home_count - self._homes(cell) for cell in self._summed)
+        """Returns how many homes of the cells that have answered, or can't, are in no total."""
+        cells = self._summed.keys() | self._in_an_outage
+        return sum(self._fleet.cell(cell).home_count - self._homes(cell) for cell in cells)
 
-    def _shortfall(self) -> str | None:
-        """Returns why the totals so far could not be opened."""
-        if any(cell.agent_count > cell.home_count for cell in self._unheard()):
-            return "deadline"
-        homes, fewest_homes = sum(map(self._homes, self.totals)), self._fewest_homes()
-        without_cover = sum(self._without_cover.values())
-        if homes + without_cover >= fewest_homes and without_cover > _MAY_SIT_OUT * (homes + without_cover):
-            return "too_little_cover"
-        if self.totals and homes >= fewest_homes:
-            return None
-        is_false = self._gate.interval in self._cells.accused.values() or any(
-            each.has_failed or (self._has_any(c) and c not in self.totals) for c, each in self._summed.items()
-        )
-        return "no_certificate" if is_false else "too_few_homes"
+    def _objection(self) -> Objection | None:
+        return objection([*map(self._evidence, self._cells.asked)], self._fewest_homes())
+
+    def _evidence(self, number: int) -> CellEvidence:
+        cell, summed = self._fleet.cell(number), self._summed.get(number)
+        without_cover = self._count_uncovered(number, summed) if summed else 0
+        has_generators = cell.agent_count > cell.home_count
+        return CellEvidence(self._standing(number), has_generators, self._homes(number), without_cover)
+
+    def _standing(self, cell: int) -> Standing:
+        if (summed := self._summed.get(cell)) is None:
+            return "in_an_outage" if cell in self._in_an_outage else "unanswered"
+        if summed.has_failed or cell in self._unproved:
+            return "false"
+        return "in_doubt" if summed.in_doubt or self._has_just_lost_all(cell) else "whole"
+
+    def _has_just_lost_all(self, number: int) -> bool:
+        """So many hosts don't all fail by chance, so the way to them has, where no probe can see that."""
+        cell = self._fleet.cell(number)
+        lacks_all = number not in self.totals and self._summed[number].homes_at_most is not None
+        return lacks_all and cell.carrying_count >= _MANY_HOSTS and self._gate.has_lately_had(cell)
 
     def _mind_an_outage(self, began_at: float) -> None:
         """An outage lasts until the answers that end it. A cell that is still at work shows none."""
         self._cells.enough_homes = self._fewest_homes()
         self._lacked_homes |= self._fleet.home_count - self._lacking() < self._cells.enough_homes
         if self._lacked_homes and self._context.now() > began_at + timeouts.PAUSE_S:
-            self._cells.outage_at = self._context.now()
-        self._lacked_homes &= self._shortfall() is not None
+            self._cells.outages.too_few_at = self._context.now()
+        self._lacked_homes &= self._objection() is not None
 
     def _awaits_the_rest(self) -> bool:
-        return self._context.now() < self._lateness.back_by() and self._may_grow()
+        """An outage that began after it had held good totals has taken none of their homes."""
+        way_back_s = self._resources.concentrator.route_to(0).way_back_s
+        back_by = self._cells.outages.back_by(way_back_s, self._gate.deadline_at)
+        return self._context.now() < back_by and self._may_grow() and not self._has_held
 
     def _may_grow(self) -> bool:
         return any(each.homes_at_most is not None for each in self._summed.values())
@@ -387,9 +353,9 @@ class Summing:
         most = [
             self._homes(c) if it.homes_at_most is None else it.homes_at_most for c, it in self._summed.items()
         ]
-        has_hope = self._unheard() or (self._may_grow() and sum(most) >= self._fewest_homes())
-        if not has_hope and (shortfall := self._shortfall()):
-            self.reason = shortfall
+        has_hope = self._unanswered() or (self._may_grow() and sum(most) >= self._fewest_homes())
+        if not has_hope and (reason := self._objection()):
+            self.reason = reason
             return True
         return False
 

@@ -19,7 +19,7 @@ class Tuning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     fanout: Annotated[int, msgspec.Meta(ge=1, le=6)] | None = None
     """How many neighbours a device splits its mass with in each round of gossip."""
     silence_s: Positive = timeouts.SILENCE_S
-    """It scales how long a host may be silent before it is left out: 0.4 of it for a single home."""
+    """It scales how long a host may be silent before it is left out. See docs/waiting.md."""
     takeover_s: Positive = timeouts.TAKEOVER_S
     """A new leader starts once most hosts have answered it and no more have for this long."""
     rejoin_s: Positive = timeouts.REJOIN_S

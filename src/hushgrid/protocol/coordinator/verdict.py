@@ -60,6 +60,11 @@ class Gate:
         numbers, lists = self.fleet.generator_numbers, self.previous.lists if self.previous else None
         return tuple(numbers[are_in(lists.left_out, numbers)].tolist()) if lists else ()
 
+    def has_lately_had(self, cell: Fleet) -> bool:
+        """Returns whether the last record was fresh, and counted any agent of that cell."""
+        lists = self.previous.lists if self.previous and self.previous.status == "fresh" else None
+        return lists is not None and bool(are_in(lists.participants, cell.agent_numbers).any())
+
 
 class Verdict(NamedTuple):
     """A bracket, or the reason that there is none."""

@@ -58,7 +58,7 @@ class Device:
         self._disk = DiskSpeed()
         self._has_started = False
         self._passes = Passes(self._context, number, membership, self._disk, self._admit)
-        self._life = self._context.nonce()
+        self._life, self._started_at = self._context.nonce(), self._context.now()
         self.clock = MarketClock(self._context, timeouts.clock_slack_s(timetable.period_s))
         self._gates = Gates(self._context, timetable, self.clock, self._disk)
         self._chain = Chain(self._context, membership, timetable, self.clock, recovered)
@@ -351,6 +351,7 @@ class Device:
             gate_closed_at=last.gate_closed_at if last else 0.0,
             is_head_signed=self._chain.head is not None and self._chain.head.coordinator is not None,
             keeps_seeds=True,
+            running_s=self._context.now() - self._started_at,
         )
         if job.summons.spell is not None:
             statement = hello_statement(job.summons.spell, summary_of(hello))

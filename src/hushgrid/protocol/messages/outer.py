@@ -127,6 +127,8 @@ class Hello(BaseMessage, frozen=True, tag="Hello"):
     """Its newest record names its signer. It is part of the statement that every release signs."""
     keeps_seeds: bool = False
     """It can read a `Prepare` that follows another."""
+    running_s: Seconds | None = None
+    """Since it started. No cell waits for a home that has started since the gate."""
 
 
 class HelloSummary(msgspec.Struct, frozen=True, array_like=True):

@@ -32,13 +32,13 @@ class Sum(BaseMessage, frozen=True, tag="Sum"):
     homes_needed: int
     """Of this cell, if every home of the others took part."""
     hurry_at: Seconds
-    """From this time of the market, the cell makes do with the hosts that it has."""
+    """Only a concentrator of 0.4.0 reads this, as the time of the market until which it waits for a crowd."""
     generators_out: tuple[Count, ...] = ()
     """By the operator's order, and by their numbers in the whole fleet."""
     too_late: ByAgent = b""
     """A bitmap of the homes that were left out of a set that the auditor has opened in this interval."""
     due_after_s: Seconds | None = None
-    """So long after `hurry_at`, the total will be too late to be of use."""
+    """It is never given."""
     generators_missed: tuple[Count, ...] = ()
     """Those that the last record left out."""
     prompt_only: bool = False
@@ -84,6 +84,8 @@ class Summed(BaseMessage, frozen=True, tag="Summed"):
     liars: ByNumber[Word] = {}
     """By host of the whole fleet: the `PROVEN` complaint against it."""
     times: CellTimes | None = None
+    in_doubt: Count = 0
+    """How many of the hosts that the total lacks may be healthy. See `cell.doubt`."""
 
 
 class RunGossip(BaseMessage, frozen=True, tag="RunGossip"):
