@@ -133,6 +133,10 @@ class Choices:
         )
 
     @property
+    def times_saved(self) -> int:
+        return self._saved.number
+
+    @property
     def opt_outs(self) -> list[Span]:
         """Returns the hours of the peak events that its owner has opted out of."""
         saved = self._saved.values

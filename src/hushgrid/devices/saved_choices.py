@@ -62,6 +62,11 @@ class SavedChoices:
         """Returns them in the order in which they were chosen."""
         return self._newest.values
 
+    @property
+    def number(self) -> int:
+        """Returns how often they have been saved."""
+        return self._newest.number
+
     def save(self, values: Mapping[str, Value]) -> None:
         """Raises `BadInput`, and changes nothing, unless they are then in the `data_dir`."""
         copy = _Copy(self._newest.number + 1, dict(values), self._newest.origin)

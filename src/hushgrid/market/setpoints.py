@@ -37,6 +37,8 @@ class Setpoints:
     """The record's shortage, or below zero its surplus, if the host took part. It is not saved."""
     must_hold: tuple[int, ...] = ()
     """Generators for which that record has no step. It is not saved either."""
+    choices_saved: int = 0
+    """How often the owner's choices had been saved. Only the copy that the cell keeps has it."""
 
     @classmethod
     def from_bytes(cls, data: bytes) -> Self:

@@ -115,3 +115,9 @@ def test_a_large_host_sends_its_copy_only_after_it_has_said_that_it_acted(homes)
 
 def test_its_size_does_not_tell_that_a_home_has_many_devices():
     assert len(copier().sealed(home_of(16), 1)) == len(copier().sealed(home_of(1), 1))
+
+
+def test_the_count_of_choices_comes_back_and_does_not_show_in_the_size():
+    plain, counted = (copier().sealed(replace(home_of(8), choices_saved=saved), 1) for saved in (0, 70_000))
+    assert [copier().opened(each).choices_saved for each in (plain, counted)] == [0, 70_000]
+    assert len(plain) == len(counted) and copier().opened(counted).names == home_of(8).names

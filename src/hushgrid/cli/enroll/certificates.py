@@ -22,6 +22,7 @@ from hushgrid.system.process import locked
 from hushgrid.transport.config import DIRECTORY_FILE
 
 REQUEST_FILE = "node.csr"
+_POSTS = "Prices, nominations, fixed plans and pending controls"
 
 
 def request(folder: Path, new_key: bool) -> str:
@@ -66,9 +67,9 @@ def revoke(deployment: Deployment, arguments: argparse.Namespace) -> str:
     if peer.role == "coordinator":
         lines += _ended(register.servers.charter.record_keys[peer.number])
         if not arguments.superseded:
-            lines.append("Prices and pending controls that were posted through it are void: post them again.")
+            lines.append(f"{_POSTS} that were posted through it are void: post them again.")
         elif arguments.compromised_since is not None:
-            lines.append("Prices and pending controls under its older keys are void: post them again.")
+            lines.append(f"{_POSTS} under its older keys are void: post them again.")
         elif not revoked.keeps_its_key:
             lines.append(
                 "Its posts stand. If an older key may be stolen, repeat this with --compromised-since."

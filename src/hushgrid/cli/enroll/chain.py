@@ -63,7 +63,8 @@ def begin(deployment: Deployment, arguments: argparse.Namespace) -> str:
     new_ledger = "" if etcd else " Move the coordinator's `data_dir`, with its ledger, to the archive."
     new_log = f'set `prefix = "{log.prefix}"` under [log]' if log else "move its log to the archive"
     return (
-        f"Chain {listed.number} is signed. Keep {archive} with the old ledger, which verifies against it.\n"
+        f"Chain {listed.number} is signed. Keep {archive} with the ledger of chain {listed.number - 1}, "
+        "which verifies against it.\n"
         f"Say which record was its last: hushgrid enroll {deployment.folder} chain-end INTERVAL\n"
         f"{_what_configs_must_say(deployment)}\n"
         f"Copy {deployment.folder / DIRECTORY_FILE} to every node.{new_ledger}\n"

@@ -3,9 +3,10 @@
 It is encrypted under a key that only the host can derive, and padded to a size that follows from how many
 agents the host has. So the cell learns nothing from it, and can do no more than withhold it or return an
 older one. Which devices are unsteered is kept as a bit for each, since their longer names would show
-in its size.
+in its size. The padding ends with a count of the owner's choices, by which a box notices an old disk.
 """
 
+import math
 from collections.abc import Iterator
 from dataclasses import replace
 from itertools import accumulate
@@ -27,6 +28,7 @@ _PURPOSE = b"hushgrid copy of the setpoints"
 _NONCE_BYTES = 12
 _TAG_BYTES = 16
 _LENGTH_BYTES = 4
+_COUNT_BYTES = 8
 _OLDEST_BACKUP_DAYS = 732
 
 
@@ -48,7 +50,9 @@ class SetpointsCopy:
         if size is None:
             return b""
         nonce = self._context.entropy(_NONCE_BYTES)
-        padded = len(data).to_bytes(_LENGTH_BYTES) + (data + marks).ljust(size - spare, b"\0")
+        room = size - spare - len(data) - len(marks)
+        padding = setpoints.choices_saved.to_bytes(room) if room >= _COUNT_BYTES else bytes(room)
+        padded = len(data).to_bytes(_LENGTH_BYTES) + data + marks + padding
         gate_at = self._timetable.gate_at(setpoints.interval) or 0.0  # the host's own clock may be wrong
         secret, *_ = *self._membership.daily_secrets(gate_at), b""
         return nonce + self._cipher(secret).encrypt(nonce, padded, self._chain)
@@ -61,7 +65,10 @@ class SetpointsCopy:
             except (InvalidTag, ValueError):
                 continue
             end = _LENGTH_BYTES + int.from_bytes(padded[:_LENGTH_BYTES])
-            return _marked(Setpoints.from_bytes(padded[_LENGTH_BYTES:end]), padded[end:])
+            setpoints = Setpoints.from_bytes(padded[_LENGTH_BYTES:end])
+            padding = padded[end + math.ceil(len(setpoints.device) / 8) :]
+            count = int.from_bytes(padding[-_COUNT_BYTES:])
+            return replace(_marked(setpoints, padded[end:]), choices_saved=count)
         return None
 
     def _secrets_to_try(self) -> Iterator[bytes]:

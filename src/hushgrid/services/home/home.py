@@ -83,6 +83,7 @@ def run_home(config: HomeConfig, show: Callable[[str], None]) -> bool:
             home.take_outlook,
             LastTold(note),
             traits=traits_of([device.port.model for device in config.devices]),
+            choices_saved=home.choices_saved,
         )
         home.start()
         if any(isinstance(device.port.model, Generator) for device in config.devices):
@@ -186,8 +187,12 @@ class _Home:
             self._page.start()
             self._show(f"This home's page is at {self._page.url}")
 
+    def choices_saved(self) -> int:
+        return self._choices.times_saved
+
     def bids(self, interval: int, agents: Index) -> Bids:
-        if self.may_lack_choices and self.host.lost_intervals > HOUR:  # a full disk may explain fewer
+        has_lost_much = self.host.lost_intervals > HOUR  # a full disk may explain fewer
+        if self.may_lack_choices and (has_lost_much or self.host.has_lost_choices):
             self.may_lack_choices = False
             self._choices.doubt()
         self.adapters.await_first_readings()

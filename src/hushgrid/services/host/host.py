@@ -2,7 +2,9 @@
 
 import logging
 import os
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from typing import Any
 
 from hushgrid.fleet.names import Peer
@@ -51,7 +53,9 @@ class Host(Driver):
         last_told: LastTold | None = None,
         prover: Prover = prove,
         traits: Traits = Traits.NONE,
+        choices_saved: Callable[[], int] = int,
     ) -> None:
+        self._choices_saved = choices_saved
         self._prover = prover
         self._traits = traits | Traits.FOLLOWS_THE_OUTLOOK if take_outlook else traits
         self.own_prices: OwnPrices | None = None
@@ -74,6 +78,8 @@ class Host(Driver):
         self._journal_ends_with = recovered.head.interval if recovered.head else None
         self.lost_intervals = 0
         """How many intervals an earlier life of it went on beyond its journal, by the cell's copy."""
+        self.has_lost_choices = False
+        """That copy counts more saves of its owner's choices than its disk has had."""
         self._started_in = timetable.interval_at(self.device.clock.own())
         self._retried_at = world.now()
         self._wiring = self.device.wiring
@@ -186,6 +192,7 @@ class Host(Driver):
             case jobs.RecallCopy(setpoints):
                 if self._journal_ends_with is not None and setpoints.interval < (self._started_in or 0):
                     self.lost_intervals = max(0, setpoints.interval - self._journal_ends_with)
+                self.has_lost_choices |= setpoints.choices_saved > self._choices_saved()
                 return store.recall(setpoints)
             case jobs.ConfirmHead():
                 return store.confirm(job)
@@ -196,7 +203,7 @@ class Host(Driver):
             case jobs.ForeseeSteps(_, interval, is_short):
                 return store.steps(interval, is_short)
             case jobs.GiveAccount(summons=summons):
-                return store.account(summons)
+                return self._with_the_choices(store.account(summons))
             case jobs.SaveOwnPrices(prices, has_a_slow_disk):
                 self.own_prices = prices
                 save = self._entries.save_as_a_rider if has_a_slow_disk else self._entries.save
@@ -206,3 +213,8 @@ class Host(Driver):
                 bidding.save_what_is_due()
                 return store.offer()
         raise AssertionError(f"{job} is not a host's job")
+
+    def _with_the_choices(self, account: jobs.Account) -> jobs.Account:
+        if account.told is None or not (saved := self._choices_saved()):
+            return account
+        return account._replace(told=replace(account.told, choices_saved=saved))
