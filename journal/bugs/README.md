@@ -103,6 +103,7 @@ They also list some faults that have no file here.
 | [KN9](KN9-a-device-counts-twice.md) | a device that `includes` lacked was counted twice | partly fixed |
 | [KN13](KN13-car-stopped-by-card.md) | a car that was stopped by card started again | partly fixed |
 | [KN27](KN27-damaged-parquet-footer.md) | a Parquet file with a damaged footer was cleared | partly fixed |
+| [KN1](KN1-an-old-image-undid-a-choice.md) | a box that booted from a recent image went back to earlier choices in silence | partly fixed |
 
 ## Closed
 
