@@ -73,6 +73,17 @@ def test_a_generator_that_answers_and_is_slow_to_bid_is_waited_for():
     assert_true(street)
 
 
+def test_so_is_one_that_the_last_record_left_out_and_is_slow_to_get_ready():
+    street = town(intervals=2, deadline_s=59.0)
+    cluster, ready_at = street.cluster, GATE_S + 60 + 3
+    street.alter(0, m.HandIn, lambda said: said if cluster.interval else m.Refusal(said.plan, "no_bids"))
+    play_until(cluster, GATE_S + 30)
+    cluster.kill(LEADER, 24.0)
+    street.alter(0, m.Ready, lambda said: said if cluster.network.now > ready_at else None)
+    assert street.outcomes[0][1] == {0}
+    assert_true(street)
+
+
 def test_so_is_one_home_with_a_large_rating():
     ratings_kw = np.full(GENERATORS + HOMES, 30.0)
     ratings_kw[A_HOME] = 3000.0

@@ -140,9 +140,10 @@ class CellSumming:
             self._absences.end_a_plan()
             gate_at = request.announce.gate_closed_at - offset_s
             self._times = PassTimes(self._context.now, gate_at, asked_at, self.fleet.host_numbers)
+        self.planner.tick(at_once=True)
         self._follow_the_preparation()
         missed = np.isin(self.fleet.agent_numbers, request.generators_missed)
-        self._absences.note_down(self.fleet.host[missed].tolist())
+        self._absences.note_down({*self.fleet.host[missed].tolist()} - self.planner.preparation.invited)
         yield from self._await_the_missing(request)
         if self._is_worth_a_run(request):
             if is_asked_again and self.planner.try_the_unreliable_again():
