@@ -714,6 +714,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [TC4](TC4-a-leader-with-a-bad-mtu.md) | a leader that lost only large packets from its concentrators kept the lead | fixed |
 | [TC5](TC5-a-concentrator-with-a-bad-mtu.md) | a concentrator that lost only large packets to its brokers kept its cell | fixed |
 | [KN57](KN57-a-large-broker-looks-late.md) | a large broker carried up to 150,000 messages before its guard looked for a flood | that part is fixed |
+| [CP1](CP1-a-woken-console-calls-a-fresh-interval-stale.md) | a console that woke from a pause called a fresh interval stale | fixed |
 | [N1026](N1026-a-switch-with-an-old-leader.md) | a switch of protocol was signed while the leader could not speak it | fixed |
 | [N1051](N1051-a-revoked-coordinator-that-was-down.md) | a revoked coordinator that was down got stale records signed | fixed |
 | [N1300](N1300-a-ven-beside-an-older-auditor.md) | a coordinator with a VEN got no record from an auditor of 0.3.0 | fixed |

@@ -184,6 +184,7 @@ today's core. For speed, start with [where the time goes at 400,000 homes](where
 | [The residual when homes leave, return or hold](turnover.md) | The doubt in the residual bids at the last price | |
 | [A ramp limit and a schedule](ramp-and-schedule.md) | Bands in the public bid that smooth the import, and hold it to a nomination | |
 | [Tomorrow's plan](the-plan.md) | A forecast from the ledger, a gentle price that holds it, and events that shed against it | |
+| [Posts at the gate](posts-at-the-gate.md) | Which gate a post is answered with, what a console answers from, and a campaign of posts | |
 | [Plans, envelopes and the fee](planning.md) | What a home works out at the gate | |
 | [The first runs of the closed loop](closed-loop.md) | A town's day, and a winter week on three grids | in part, by [the manual's figures](../../docs/closed-loop.md) |
 | [Herding: what makes a fleet of like devices misbehave](herding.md) | Which defences against oscillation are needed | |

@@ -72,3 +72,17 @@ def test_the_stream_begins_with_the_newest_record_once_it_has_caught_up(restored
         newest = restored.commit(3)
         next(line for line in lines if line == "event: record")
         assert f'"hash":"{newest.hash}"' in next(lines)
+
+
+def test_a_look_that_a_pause_has_cut_in_two_vouches_for_nothing(restored, monkeypatch):
+    board = restored.board()
+    client, poll, monotonic = restored.client(board), board.records.poll, time.monotonic
+
+    def then_paused():
+        poll()
+        restored.commit(3)
+        monkeypatch.setattr("hushgrid.console.board.time.monotonic", lambda: monotonic() + 900)
+
+    monkeypatch.setattr(board.records, "poll", then_paused)
+    board._poll_records()
+    assert client.get("/api/schedule").status_code == 424

@@ -83,7 +83,7 @@ class Board:
         self.meter_book = MeterBook(self.records)
         self._catching_up = CatchingUp(config.timetable)
         self._read_at: float | None = None
-        """When its thread last finished a look at the ledger, by the monotonic clock."""
+        """When its thread began the last look at the ledger that it finished, by the monotonic clock."""
         self.damage = Damage(self.reader)
         self.times = Times(StoredTimes(self._store, signer))
         self.clearing_s: dict[int, float] = {}
@@ -128,7 +128,7 @@ class Board:
         """Returns the records for an answer about the present. Raises `Unavailable` if they may be old."""
         if self.may_be_behind(recent := self.records.recent):
             raise Unavailable(recent.error or "it may lack its newest records, until a leader has checked it")
-        return recent
+        return self.records.recent  # a look that has just ended may be what vouched for them
 
     def read_posts(self) -> Posted:
         """Returns what has been posted at any console before this call, or raises `Unavailable`. It blocks.
@@ -253,8 +253,9 @@ class Board:
         return standing_of(recent.head, reissued, problems, is_slow)
 
     def _poll_records(self) -> None:
+        began_at = time.monotonic()  # a look that a pause cuts in two shows the ledger from before it
         self.records.poll()
-        self._read_at = time.monotonic()
+        self._read_at = began_at
 
     def _scrub(self) -> None:
         """Old records wait until the newest have been read, or found unreadable."""
