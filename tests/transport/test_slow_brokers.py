@@ -46,14 +46,29 @@ def test_a_host_whose_brokers_both_answer_late_logs_in_at_neither_again(net):
     leader, host = net.start(COORDINATOR), net.start(HOST_0)
     net.reaches(leader, host)
     client = host.links._client
-    before = client._connection, client.server, client.left_alive_at
-    client.redial_within_s = 3600.0
+    before = client._connection, client.server, client.left_alive_at, dict(client._subscriptions)
+    client.redial_within_s = 1e9
     with stopped(*net.brokers):
         give_up_on_its_broker(net, host)
     net.until(lambda: client.up)
-    assert (client._connection, client.server, client.left_alive_at) == before
+    assert (client._connection, client.server, client.left_alive_at, client._subscriptions) == before
     net.reaches(leader, host)
     net.reaches(host, leader)
+
+
+@pytest.mark.processes
+@pytest.mark.parametrize("dials", [True, False])
+def test_late_beacons_are_forgiven_only_if_its_broker_was_quicker_than_a_login(net, dials):
+    links = (host := net.start(HOST_0)).links
+    net.until(lambda: links._client.up)
+    links._client.redial_within_s = 0.0 if dials else 1e9
+    on_trial_since = links.trial._began_at
+    with stopped(*net.brokers):
+        give_up_on_its_broker(net, host)
+        net.until(lambda: links._client._has_dialled == dials)
+        links._client._dialling.cancel()
+    net.until(lambda: links._client.up)
+    assert (links.trial._began_at > on_trial_since) == dials
 
 
 @pytest.mark.processes

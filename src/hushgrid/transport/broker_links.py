@@ -169,6 +169,7 @@ class BrokerLinks:
             self._cells = [membership.fleet.cell_number]
         self._client = new_client(loop, *self._brokers(), partial(credentials, config.keys), self)
         self._client.on_reply_subject = self._hear_reply_subject
+        self._client.on_return = self._broker_is_back
         self.now = self._client.clock.now
         self.outbox = Outbox(self._client)
         self.trial = BrokerTrial(self._client, may_rest=self.me.role == "host")
@@ -362,6 +363,19 @@ class BrokerLinks:
         self._beacon_at = 0.0
         self._tick_in(TICK_S)
         self.broker_has_room()
+
+    def _broker_is_back(self, was_quicker: bool) -> None:
+        """It was only slow. New subscriptions, and a word to each peer, would make it slower.
+
+        If it has outrun a login at the other, late beacons are no reason to go there either.
+        """
+        log.info(CONNECTED, extra={"fields": {"address": self._client.server}})
+        self._failures.clear()
+        self._group.go_back()
+        self._subscribe()
+        if was_quicker:
+            self.trial.passed()
+        self._tick_in(TICK_S)
 
     def broker_down(self, address: str, why: str) -> None:
         self.events.drop("no_broker", None)

@@ -176,6 +176,11 @@ class NatsClient:
         """Clients that lose their server together must not all dial the next at once."""
         self.on_reply_subject: Callable[[bytes | None, int], None] = lambda subject, size: None
         """Told of each message that has one, and its size. Its own subject is None if it can't be known."""
+        self.on_return: Callable[[bool], None] | None = None
+        """Told in place of `broker_up` when a connection that was set aside speaks, which has lost nothing.
+
+        It is given whether a dial had begun by then."""
+        self._has_dialled = False
         self._loop = loop
         self._note_servers(servers)
         self._server = servers[first % len(servers)]
@@ -276,10 +281,11 @@ class NatsClient:
         A subject may be followed by a space and a queue group.
         """
         before = dict(self._subscriptions)
+        kept = self._set_aside.subscriptions if self._set_aside else {}
         for subject in subjects - before.keys():
             self._subscriptions_made += 1
-            self._subscriptions[subject] = self._subscriptions_made
-            self._subject_of[self._subscriptions_made] = subject
+            self._subscriptions[subject] = number = kept.get(subject, self._subscriptions_made)
+            self._subject_of[number] = subject
         for subject in before.keys() - subjects:
             del self._subject_of[self._subscriptions.pop(subject)]
         self._send_subscriptions(before, may_cross_a_route)
@@ -333,6 +339,7 @@ class NatsClient:
         allowed_s = ANSWER_S
         while True:
             await asyncio.sleep(random.uniform(0, wait_s))
+            self._has_dialled = True
             try:
                 connection = await self._connect(allowed_s)
                 break
@@ -345,6 +352,7 @@ class NatsClient:
         self._close_what_is_set_aside()
         self._connected_at = time.monotonic()
         self._take_up(connection, {})
+        self._owner.broker_up(self._server)
 
     def _take_up(self, connection: _Connection, subscriptions: dict[bytes, int]) -> None:
         self._connection = connection
@@ -353,7 +361,6 @@ class NatsClient:
         self._loop.add_reader(connection.tcp.fileno(), self._readable, connection)
         self._write(connection)
         self._send_subscriptions(subscriptions)
-        self._owner.broker_up(self._server)
 
     def _hear_what_is_set_aside(self, aside: _SetAside) -> None:
         try:
@@ -365,9 +372,15 @@ class NatsClient:
         if aside.server not in self._servers:
             return self._close_what_is_set_aside()
         self._dialling.cancel()
-        self._set_aside, self._server, self.left_alive_at = None, aside.server, aside.left_alive_at
-        aside.connection.has_backlog = True
+        self._server, self.left_alive_at = aside.server, aside.left_alive_at
+        if self.on_return:
+            self.on_return(self._has_dialled)
+        self._set_aside, aside.connection.has_backlog = None, True
         self._take_up(aside.connection, aside.subscriptions)
+        if self.on_return:
+            self._owner.broker_has_room()
+        else:
+            self._owner.broker_up(self._server)
         return self._readable(aside.connection)
 
     def _close_what_is_set_aside(self) -> None:
@@ -494,7 +507,7 @@ class NatsClient:
 
     def _lose(self, connection: _Connection, why: str, aside: _SetAside | None = None) -> None:
         if self._connection is connection:
-            self._set_aside = aside
+            self._set_aside, self._has_dialled = aside, False
             self._hang_up()
             self._leave(why)
             too_brief_s = _BRIEF_CONNECTION_S - (time.monotonic() - self._connected_at)

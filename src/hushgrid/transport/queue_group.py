@@ -16,6 +16,8 @@ _FILE = "queue-group"
 
 
 class QueueGroup:
+    name: bytes
+
     def __init__(self, data_dir: Path, *, is_host: bool) -> None:
         self._is_host = is_host
         self._path = data_dir / _FILE
@@ -24,8 +26,14 @@ class QueueGroup:
         except (OSError, ValueError):
             self._last_used = random.randrange(QUEUE_GROUPS)
         self.disconnected()
+        self._in_use = self.name
+
+    def go_back(self) -> None:
+        """The last connection goes on after all."""
+        self.name = self._in_use
 
     def connected(self) -> None:
+        self._in_use = self.name
         if not self._is_host:
             return
         self._last_used = int(self.name)
