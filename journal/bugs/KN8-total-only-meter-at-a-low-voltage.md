@@ -8,8 +8,8 @@ Status: partly fixed
 
 **Cause.** A total was counted at the nominal voltage.
 
-**Fix.** Imports keep 10% of the fuse, as phases in kW do. A car still gets its least current where that fits at the nominal voltage, which is where a flat margin had failed.
+**Fix.** What is drawn counts as at 90% of the voltage, except a car, which is told a current. A first try kept 10% of the whole fuse, and took 2.5 A from a car that was alone. A car still gets its least current where that fits at the nominal voltage, which is where a flat margin had failed.
 
 **Test.** `test_a_meter_with_only_a_total_keeps_the_fuse_at_a_low_voltage` in `tests/devices/test_measured_limits.py`.
 
-**Cost.** 2.5 of 25 A for such homes. A car at its least current can still pass the fuse by up to a tenth, at a low voltage.
+**Cost.** A ninth of the load that is no car's. A car at its least current can still pass the fuse by up to a tenth, at a low voltage.

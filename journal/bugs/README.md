@@ -104,6 +104,8 @@ They also list some faults that have no file here.
 | [KN13](KN13-car-stopped-by-card.md) | a car that was stopped by card started again | partly fixed |
 | [KN27](KN27-damaged-parquet-footer.md) | a Parquet file with a damaged footer was cleared | partly fixed |
 | [KN1](KN1-an-old-image-undid-a-choice.md) | a box that booted from a recent image went back to earlier choices in silence | partly fixed |
+| [CN16](CN16-lost-disk-loses-a-pumps-rest.md) | a lost disk loses an SG-Ready pump's rest | open |
+| [KN15](KN15-shared-or-sparse-meter.md) | a car gets more or less than `energy_kwh` with a shared or sparse meter | open |
 
 ## Closed
 

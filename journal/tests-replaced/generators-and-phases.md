@@ -8,9 +8,7 @@
 | `test_no_price_breaks_a_least_time_or_a_ramp` | Least times and ramps | Itself, with 200 draws for 150. A stop is now called off at a high price, so 150 gave exactly the 10 stops that it must exceed |
 | `test_an_engine.py` compared the whole of `devices.json` across a restart | The state outlasts a restart | It compares the state, since the file now also says when the engine was last seen. A restart long enough to hide a rest begins the least run anew |
 | `fixed_kw` in `test_reliefs.py`, and `responds` in the simulated `test_relief.py`, demanded rows with equal ends | A relieved bid answers no price | It compares each device's power at the floor and the cap. Equal ends were CN1. `benchmarks/chosen_home/relief.py` likewise |
-| Four tests in `test_phases.py` expected the whole 25 A with a meter of totals | The car gets what its phase has left | The same, less the margin of 2.5 A. None may pass the fuse, as before |
-| Two tests of a second load in `test_measured_limits.py` | A second load is seen | The same, with that load larger by the margin, so that the fuse is still passed |
-| `test_a_cut_is_not_scaled_up_for_a_car_with_a_ceiling` looked at the last second | The car is not stopped | It looks at the mean of four minutes. Just under its least current, a car rests for the interval's last seconds |
+| Four tests in `test_phases.py` expected the whole 25 A with a meter of totals | The car gets what its phase has left | The same, less a ninth of the house's own load. None may pass the fuse, as before |
 | The case `no report` in `tests/console/test_generators.py` expected no ramp | An outage is listed until its ramp is over | The same, with an hour's ramp. No ramp was KN11 |
 | `as_parquet` in `test_damaged_bid_files.py` wrote no `interval` | Parquet needs page checksums | The same, with that column. Clearing it without was TD4 |
 | `card_at` in `test_home_words.py` made a status by hand | A card says why | The same words, from the agent's own `decided` |

@@ -121,7 +121,7 @@ def test_a_cut_is_not_scaled_up_for_a_car_with_a_ceiling(phases, cars_phases, ca
     house.load_amps = [2, 0, 0][:phases]
     house.run(CHEAP, 2)
     house.run(CHEAP, at={40: house.switch(21)})
-    assert house.over_s == 1 and np.mean(house.fullest_amps[-250:]) > 23 + 3
+    assert house.over_s == 1 and house.devices["car"].power_kw > 0
 
 
 def test_nor_for_a_battery_with_one():
@@ -140,8 +140,7 @@ def test_a_second_load_is_not_taken_for_a_car_that_has_yet_to_report(
 ):
     house = House(fuse, phases, shows_amps=shows_amps, car=wallbox(car, phases, reports_every_s=60))
     house.load_amps = [2, 0, 0][:phases]
-    margin = 0.1 * fuse * (not shows_amps)
-    house.run(CHEAP, at={120: house.switch(oven - margin / 2), 123: house.switch(kettle + margin / 2)})
+    house.run(CHEAP, at={120: house.switch(oven), 123: house.switch(kettle)})
     assert house.over_s == 2 and house.devices["car"].power_kw > 0
 
 
@@ -209,7 +208,7 @@ def test_a_load_is_not_taken_for_a_battery_that_holds_and_reports():
     )
     house.run(CHEAP)
     house.fullest_amps.clear()
-    house.run(CHEAP, at={100: house.switch(5, 2), 101: house.switch(7 + 2.5, 2)})
+    house.run(CHEAP, at={100: house.switch(5, 2), 101: house.switch(7, 2)})
     assert house.ports["battery"].command.mode == "hold" and 0 < house.over_s <= REACTS_WITHIN_S
 
 

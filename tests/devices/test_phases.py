@@ -3,11 +3,14 @@
 import io
 import random
 import tomllib
+from unittest import mock
 
 import pytest
 
 from hushgrid.cli.join import _ask_fuse
 from hushgrid.devices.adapters.port import PHASE_AMPS, PHASE_KW
+from hushgrid.devices.adapters.settings import parse_device
+from hushgrid.devices.adapters.sunspec import SunSpecLink
 from hushgrid.devices.phases import Fuse
 from hushgrid.services.home.config import load_home
 from hushgrid.services.home.first_file import first_file
@@ -39,11 +42,11 @@ def test_a_car_gets_what_its_phase_has_left_on_however_many_phases(chargers, car
     home.ports["car"].report("needed_kwh", 20)
     *_, last = home.run(CHEAP, 18)
     assert max(home.seen) <= MOST_AMPS
-    margin_amps = 2.5 * (readings != PHASE_AMPS)
+    margin_amps = {(): 5 / 9, PHASE_AMPS: 0, PHASE_KW: 2.5}[readings]
     assert home.seen[-1] == pytest.approx(25 - margin_amps, abs=0.2) and last.error_kw < 0.1
 
 
-@pytest.mark.parametrize(("readings", "car_amps"), [((), 7.5), (PHASE_AMPS, 20)])
+@pytest.mark.parametrize(("readings", "car_amps"), [((), 25 - 15 / 0.9), (PHASE_AMPS, 20)])
 def test_a_meter_with_no_phases_is_taken_to_be_all_on_the_cars(readings, car_amps):
     home = PhasedHome([5, 5, 5], {"car": [0]}, readings, car=strong_charger(1))
     home.run(CHEAP, 2)
@@ -58,7 +61,7 @@ def test_an_oven_on_the_cars_phase_cuts_it_at_once_and_its_owner_is_told(reading
     home.run(CHEAP, at={20: lambda: home.house_amps.__setitem__(0, oven_amps)})
     assert home.run(CHEAP, 2)[-1].error_kw < 0.1
     assert sum(amps > MOST_AMPS for amps in home.seen) == 1
-    margin_amps = 2.5 * (car_amps and not readings)
+    margin_amps = oven_amps / 9 * (car_amps and not readings)
     assert home.seen[-1] == pytest.approx(oven_amps + car_amps - margin_amps, abs=0.2)
     assert "fullest phase leaves" in home.shown("car")
 
@@ -88,7 +91,7 @@ def test_currents_that_cannot_be_right_give_way_to_the_safe_rule(wrong):
     for name in PHASE_AMPS:
         home.ports["base"].report(name, wrong)
     home.run(CHEAP)
-    assert 22 < max(home.seen) <= MOST_AMPS
+    assert 23.5 < max(home.seen) <= MOST_AMPS
 
 
 LATE_S = [(0, 1, 1, 1), (1, 0, 0, 0), (0, 0, 1, 2), (1, 2, 0, 1), (0, 3, 3, 3)]
@@ -163,6 +166,18 @@ def test_join_asks_for_the_fuse_until_it_is_one(monkeypatch, capsys):
     assert tomllib.loads(text)["main_fuse"] == {"amps": 35, "phases": 3}
     assert capsys.readouterr().out.count("as in 3x25") == 2
     assert _ask_fuse(None) is None and _ask_fuse("1x63") == Fuse(63, 1)
+
+
+def test_a_step_between_a_sunspec_meters_two_requests_gives_no_mixed_reading():
+    device = parse_device("base", {"max_kw": 40, "sunspec": {"host": "127.0.0.1", "sign": 1}}, "test")
+    link, registers = SunSpecLink(device.wiring.sunspec, device, mock.Mock()), mock.Mock()
+    registers.metered_kw.side_effect, registers.metered_amps.side_effect = (
+        [1, 1, 12],
+        [[4, 0, 0], [20, 16, 16]],
+    )
+    for _ in range(2):
+        link._read(mock.Mock(registers=registers))
+    assert device.port.latest("power_kw") == 12
 
 
 class PhasedMeter(SimulatedHybrid):

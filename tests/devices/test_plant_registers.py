@@ -61,10 +61,11 @@ def test_a_wrong_address_is_named_and_a_lost_controller_is_silent():
 class Registers:
     """A controller that refuses a setpoint under `least_kw`, as its adapter's connection sees it."""
 
-    def __init__(self, output_kw, least_kw=0, is_readable=True):
+    def __init__(self, output_kw, least_kw=0, is_readable=True, table=ENGINE):
         self.output_kw, self.least_kw, self.is_readable = output_kw, least_kw, is_readable
         self.held, self.writes, self.beating = {200: output_kw, 201: int(output_kw > 0)}, [], set()
-        device = parse_device("it", ENGINE | {"modbus": registers(502)}, "test")
+        modbus = registers(502) | ({} if table is ENGINE else {"run": None})
+        device = parse_device("it", table | {"modbus": modbus}, "test")
         self.port, self._link = device.port, PlantLink(device.wiring.modbus, device, self)
 
     def read(self, unit, address, count, is_input=False):
@@ -96,6 +97,12 @@ def test_a_controller_that_takes_no_setpoint_below_the_least_output_is_given_tha
     plant = Registers(5000, least_kw=2000)
     assert plant.serve(told(-500.0), 5) == (2000, 1) and plant.port.fault is None
     assert plant.writes.count(200) == 1
+
+
+def test_a_unit_that_has_no_run_and_refuses_zero_is_turned_down_reported_and_left_to_its_controller():
+    plant = Registers(5000, least_kw=2000, table=MUST_RUN)
+    assert plant.serve(told(0.0, run=None), 3)[0] == 2000 and 202 not in plant.writes
+    assert "refuses a setpoint of zero" in plant.port.fault
 
 
 def test_no_engine_is_started_while_its_setpoint_is_refused():

@@ -56,6 +56,16 @@ def test_it_is_blocked_for_two_hours_and_three_times_a_day_at_most(outdoor_c):
     assert 3 not in states
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a lost disk looks like a first start")
+def test_a_pump_that_was_on_rests_after_a_restart_on_an_empty_disk():
+    device = pump()
+    device.port.command = Command(3.0, False, 300, 320)
+    Relays(device.wiring.sg_ready, device.port).messages(0, 0)
+    device.port.kept.clear()
+    sent = Relays(device.wiring.sg_ready, device.port).messages(60, 60)
+    assert STATES[sent["one"], sent["two"]] == 2
+
+
 def test_a_second_relay_that_is_offline_does_not_leave_the_pump_blocked():
     device = pump(on_state=4)
     relays, states = Relays(device.wiring.sg_ready, device.port), []

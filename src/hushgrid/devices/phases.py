@@ -9,8 +9,8 @@ power that it would carry on one phase, at the fuse's voltage.
   since their phases are unknown, and they may have just moved. The rest stays as it was while that fits.
 - While the phases are late to show a step of the meter's power, that step counts as on the fullest.
 - Phases that are read as powers show no voltage, so the fuse carries only what it would at the lowest.
-- Without readings by the phase, a meter counts as any other device does. Imports then keep the same margin,
-  except that a car may have its least current if that fits at the fuse's own voltage.
+- Without readings by the phase, a meter counts as any other device does. What is drawn then counts as at
+  the lowest voltage, but for a car's current. A car may have its least if that fits at the fuse's voltage.
 """
 
 import math
@@ -71,18 +71,16 @@ class Phases:
         is_by_powers = any(self._phases_kw(own) and not self._currents_kw(own) for own in self._meters)
         most_kw = self.fuse.phase_kw * (_LOWEST_VOLTAGE if is_by_powers else 1.0)
         room = Room(*(most_kw - sum(self._rest_kw(own, sign) for own in self._meters) for sign in SIGNS))
-        if not is_by_powers and not all(map(self._phases_kw, self._meters)):
-            sure_kw = room.import_kw - (1 - _LOWEST_VOLTAGE) * most_kw
-            room = room._replace(import_kw=max([sure_kw, *self._least_currents_kw(room.import_kw)]))
-        return Limit(room, {device: self.share(device) for device in self._devices})
-
-    def _least_currents_kw(self, room_kw: float) -> list[float]:
-        """Returns that of each car that needs charge, if it fits that room."""
-        cars = (
-            each for each in self._devices if isinstance(each.port.model, Car) and not each.is_an_idle_car
-        )
-        leasts_kw = (self.share(car).of(car.least_on_kw) for car in cars)
-        return [min(kw + SAME_KW, room_kw) for kw in leasts_kw if kw <= room_kw + SAME_KW]
+        shares = {device: self.share(device) for device in self._devices}
+        if is_by_powers or all(map(self._phases_kw, self._meters)):
+            return Limit(room, shares)
+        rooms_kw = [room.import_kw - (1 - _LOWEST_VOLTAGE) * most_kw]
+        for car in (each for each in self._devices if isinstance(each.port.model, Car)):
+            least_kw = shares[car].of(car.least_on_kw)
+            shares[car] = shares[car]._replace(part=_LOWEST_VOLTAGE * shares[car].part)
+            if least_kw <= room.import_kw + SAME_KW and not car.is_an_idle_car:
+                rooms_kw.append(_LOWEST_VOLTAGE * least_kw + SAME_KW)
+        return Limit(room._replace(import_kw=max(rooms_kw)), shares)
 
     def metered_limit(self) -> Limit:
         """Returns the room that the meters' own phases leave, if each device is at its last reading."""

@@ -6,6 +6,7 @@ Rules:
 - The other registers are written only when they must change, since a controller may keep them in EEPROM.
 - An order to stop is written first, and whatever else fails. An order to run is written only after a reading,
   and once the setpoint has been taken.
+- If an order to stop is refused all the same, the heartbeat ends, so that the controller takes over.
 - A controller that takes no setpoint below the unit's least output is given that least.
 - Without a valid command nothing is written. Its heartbeat then stops, and its controller takes over.
 """
@@ -101,9 +102,12 @@ class PlantLink:
         is_read = is_taken(self._read)
         if command := self._command():  # the reading may have changed it
             is_set = is_taken(partial(self._write_setpoint, command))
-            if not command.run or (is_read and is_set):
-                is_taken(partial(self._write_run, command))
-            is_taken(self._write_heartbeat)
+            is_told = (not command.run or (is_read and is_set)) and is_taken(
+                partial(self._write_run, command)
+            )
+            is_a_stop = not command.setpoint_kw if command.run is None else not command.run
+            if not is_a_stop or (is_set if command.run is None else is_told):
+                is_taken(self._write_heartbeat)
         if refusals:
             raise refusals[0]
 
@@ -128,7 +132,10 @@ class PlantLink:
                 if output_kw >= model.min_kw:
                     raise
                 self._refused = data, command.ends_at
-        return self._keep_at(address, self._encoded(float(model.min_kw)), command)
+        self._keep_at(address, self._encoded(float(model.min_kw)), command)
+        if not output_kw and command.run is None:
+            raise Refused(f"a setpoint of zero in register {address}")
+        return None
 
     def _encoded(self, output_kw: float) -> bytes:
         register = self._config.setpoint

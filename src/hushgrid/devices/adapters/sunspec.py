@@ -26,6 +26,7 @@ from hushgrid.devices.adapters.sunspec_registers import Registers
 from hushgrid.devices.adapters.sunspec_steering import HANDED_BACK, Setting, Steering
 from hushgrid.system.errors import BadInput
 
+_STEP_AMPS = 2.0
 _READ_EVERY_S = 1.0
 _SCAN_EVERY_S = 30.0
 _SILENT_FOR_S = 15.0
@@ -87,6 +88,8 @@ class SunSpecLink:
         self._steering = Steering(is_battery=self._kind == "battery")
         self._scanned: _Scanned | None = None
         self._is_hybrid = False
+        self._amps: list[float] = []
+        """A meter's last currents."""
         self._failures = 0
         """In a row. One alone is no fault, since devices drop connections and are busy at times."""
         self._port.fault = "silent: it has yet to answer"
@@ -153,8 +156,12 @@ class SunSpecLink:
                 self._port.report(reading, value, uptime() - asked_at)  # we may have been paused since
 
         if self._kind == "base":
-            power_kw = registers.metered_kw() * (self._config.sign or registers.meter_sign())
-            for reading, amps in zip(PHASE_AMPS, registers.metered_amps(), strict=True):
+            power_kw, phases_amps = registers.metered_kw(), registers.metered_amps()
+            if any(abs(new - old) > _STEP_AMPS for new, old in zip(phases_amps, self._amps, strict=False)):
+                power_kw = registers.metered_kw()  # the step may have come between the two requests
+            self._amps = phases_amps
+            power_kw *= self._config.sign or registers.meter_sign()
+            for reading, amps in zip(PHASE_AMPS, phases_amps, strict=True):
                 report(reading, amps)
             report("power_kw", power_kw)
         elif self._kind == "battery":
