@@ -24,7 +24,7 @@ The record is then an ordinary one. `last_kw` plus the residual is still the rea
 
 ## What it costs
 
-- Under a large doubt the price stands for one interval, even if the wholesale price has moved. It does not if the import is over its target.
+- Under a large doubt the price stands for one interval, even if the wholesale price has moved. It does not if the import is over a target that the last price has not paid for. At first any import over the target ended the doubt, and on real processes a soft target then brought the step back.
 - Only the number of homes is compared. Two gateways that swap in one interval are not seen.
 - Generators that are left out are not allowed for, since one that is silent may have tripped.
 - The judge can bound what was moved, but not say what it should be.

@@ -162,3 +162,19 @@ def test_export_in_a_column_of_its_own_counts_against_the_import():
         quarters("export_kw", -300, 0)
     with pytest.raises(BadInput, match="name the column 'Oddanie \\(kW\\)' export_kw"):
         quarters("Oddanie (kW)", 300, 0)
+
+
+@pytest.mark.parametrize("row", ["2027-01-13 17:00\t9.000", "2027-01-13 17:00;9,000"])
+def test_thousands_are_not_taken_for_decimals_on_the_separators_word(row):
+    separator = row[16]
+    with pytest.raises(BadInput, match="may mark decimals or thousands"):
+        read(f"{STARTS}{separator}import_kw", row, f"2027-01-13 17:30{separator}980")
+
+
+def test_five_minutes_that_start_a_second_late_are_a_period(event_site):
+    first, end = (event_site.timetable.gate_at(at) for at in (3, 4))
+    text = f"starts_at,ends_at,import_kw\n{first + 1},{end},5\n"
+    (period,) = (
+        event_site.client(event_site.board()).post("/api/nominations/csv", content=text).json()["periods"]
+    )
+    assert (period["first_interval"], period["last_interval"]) == (3, 3)

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import cached_property
-from itertools import compress, islice, repeat
+from itertools import compress, count, islice, repeat
 from pathlib import Path
 from typing import NoReturn
 
@@ -100,6 +100,12 @@ class CsvTable:
                 self.refuse(row, self.why_no_number(name, row))
             values[row] = empty
         return values
+
+    def refuse_guessed_marks(self, name: str) -> None:
+        """For a column of thousands. It refuses 9.000 or 9,000 unless another cell shows the mark."""
+        if self.header.separator != "," and not _marks_in(map("\n".join, self.cells.values())):
+            for row in compress(count(), map(_DECIMAL_OR_THOUSANDS.fullmatch, self.cells[name])):
+                self.refuse(row, self.why_no_number(name, row))
 
     def whole_numbers(self, name: str) -> NDArray[np.int64]:
         values = self.numbers(name)

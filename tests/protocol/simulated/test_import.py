@@ -50,6 +50,23 @@ def test_homes_that_leave_and_return_move_nobody_else(hosts):
     assert read_kw(town) == pytest.approx(town.import_kw[:-1], abs=0.01)
 
 
+def test_homes_that_return_move_nobody_else_above_a_soft_target():
+    town = Town([80] * 9, [100] * 9, 10, Terms(200.0, 1000.0, peak_price=20.0), away={3: ([5, 6], 3)}).play()
+    assert town.import_kw[1:] == pytest.approx([280] * 8, abs=PRICES_TOLERANCE_KW)
+
+
+def test_a_cap_that_begins_as_homes_leave_is_not_put_off():
+    town = Town([100] * 5, [100] * 5, 10, away={3: ([3, 4], 2)})
+    order(town.play(3).cluster, terms={"target_kw": 240.0})
+    assert town.play().import_kw[3] <= 1.05 * 240
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the number of homes is compared")
+def test_homes_that_return_as_others_leave_move_nobody_else():
+    town = Town([100] * 7, [100] * 7, 10, away={3: ([0], 2), 5: ([6], 2)}).play()
+    assert max(map(abs, town.moves_kw())) <= 10
+
+
 def test_the_target_is_kept_while_homes_leave_and_return_with_no_ramp_limit():
     town = Town([40] * 9, [100] * 9, 0, replace(TERMS, target_kw=300.0), away={4: ([3, 4], 2)}).play()
     assert town.import_kw[1:] == pytest.approx([300] * 8, abs=0.5)

@@ -33,6 +33,8 @@ from hushgrid.system.errors import BadInput
 
 _MOST_A_POST = 1000
 _MOST_WAITING = 2000
+_SHORTEST = 0.8
+"""Of an interval. A file may start each period a moment late, or end it with its last minute."""
 _MOST_FILE_BYTES = 1 << 18
 _DONE: dict[tuple[bool, bool], Any] = {
     (False, False): "withdrawn",
@@ -128,11 +130,11 @@ def routes(board: Board) -> APIRouter:
             raise HTTPException(400, f"The file has {len(rows):,} periods, and may have {_MOST_A_POST:,}.")
         rules, nominations = board.event_rules, []
         for row in rows:
-            if row.ends_at - row.starts_at < rules.period_s:
+            first, end = rules.interval_from(row.starts_at), rules.interval_from(row.ends_at)
+            if first == end or row.ends_at - row.starts_at < _SHORTEST * rules.period_s:
                 raise HTTPException(
                     400, f"The file line {row.line}: a period must last {rules.period_s:g} s."
                 )
-            first, end = rules.interval_from(row.starts_at), rules.interval_from(row.ends_at)
             nominations.append(Nomination(first, end, row.import_kw, row.up_price, row.down_price))
         return await post(request, response, nominations)
 

@@ -62,6 +62,8 @@ def rows_of(data: bytes, up_price: float, down_price: float) -> list[Row]:
 
 def _imports_kw(table: CsvTable) -> list[float]:
     """Returns the net import. A file may give the two directions apart, each as a positive number."""
+    for name in sorted(table.cells.keys() & {"import_kw", "export_kw"}):
+        table.refuse_guessed_marks(name)
     if "export_kw" not in table.cells:
         imports_kw: list[float] = table.numbers("import_kw").tolist()
         _refuse_unread_exports(table, imports_kw)
