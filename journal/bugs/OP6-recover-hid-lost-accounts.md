@@ -14,4 +14,4 @@ Status: fixed
 
 **Cost.** A board that has lost only its register, and whose auditor has restarted since the newest change, must give its sheet again with `--restored`.
 
-**A second round.** A test of the fix (TF4) let `serve` sign one join between the restore and `recover`. That version's date then passed for the time up to which all was known. A backup that has signed since its restore now counts only up to its own date: `test_a_join_between_a_restore_and_recover_hides_no_lost_change`. A plain copy can't tell that it is one, so it still needs `recover` before anything else.
+**A second round.** A test of the fix (TF4) let `serve` sign one join between the restore and `recover`. That version's date then passed for the time up to which all was known. A backup that has signed since its restore now counts only up to its own date: `test_a_join_between_a_restore_and_recover_hides_no_lost_change`. A plain copy can't tell that it is one, so it counts only up to its last change to an account.

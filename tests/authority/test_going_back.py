@@ -57,7 +57,7 @@ def signed(board) -> tuple[int, dict[str, int]]:
 def test_substations_counts_and_dates_are_signed_again(board, is_a_sheet):
     dates = table(board.grid, "member")["A"]["home_dates"]
     sign_as_an_earlier_release(board, knows_substations=False)
-    assert signed(board) == (0, {}) and dates
+    assert signed(board) == (0, {}) and table(board.grid, "member")["A"]["home_dates"] == dates != ""
     invite(board.grid, "account,enrolled_kw\nA,4\n") if is_a_sheet else board.enroll("rules --min-share 0.5")
     assert signed(board) == (5, {"car": 5}) and board.register.servers.charter.currency == "EUR"
     assert table(board.grid, "member")["A"]["home_dates"] == dates

@@ -619,10 +619,14 @@ def test_a_new_change_back_to_an_earlier_kw_is_not_dropped_in_silence_after_a_re
     assert [paid(board, month)[0] for month in MONTHS[:2]] == [{"A": 90}, {"A": 30}]
 
 
-def test_a_join_between_a_restore_and_recover_hides_no_lost_change(board, tmp_path):
+@pytest.mark.parametrize("is_a_plain_copy", [False, True])
+def test_a_join_between_a_restore_and_recover_hides_no_lost_change(board, tmp_path, is_a_plain_copy):
     enter(board, "A,3,1")
     invitation = board.invite()[0]
-    board.enroll(f"backup --out {tmp_path / 'later'}")
+    if is_a_plain_copy:
+        shutil.copytree(board.grid / "authority", tmp_path / "later")
+    else:
+        board.enroll(f"backup --out {tmp_path / 'later'}")
     rebuilt = PretendAuditor(board)
     enter(board, "A,9,1")
     restore(board.grid, tmp_path / "later")

@@ -108,7 +108,7 @@ def read_ratings(path: Path) -> dict[str, float]:
 def _read(path: Path, required: tuple[str, ...], optional: tuple[str, ...]) -> CsvTable:
     """Reads the columns of ratings too. One that only looks like `fuse` would leave homes misrated."""
     table = read_csv(path, required, (*optional, "fuse", "rating_kw"))
-    is_rated = "fuse" in table.cells or all(table.cells.get("rating_kw", [""]))
+    is_rated = any(table.cells.get("fuse", ())) or all(table.cells.get("rating_kw", [""]))
     for title, _ in () if is_rated else table.other_columns:
         if _ABOUT_A_FUSE.search(title):
             raise BadInput(f"{path}: column {title!r} looks like fuse: give it that name, or rename it")

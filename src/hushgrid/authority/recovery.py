@@ -12,7 +12,7 @@ from hushgrid.authority.accounts import Accounts, merged
 from hushgrid.authority.certificates import Issued
 from hushgrid.authority.deployment import Deployment
 from hushgrid.authority.members import Members
-from hushgrid.authority.notes import OtherKey
+from hushgrid.authority.notes import IndexNotes, OtherKey
 from hushgrid.authority.older_formats import directory_of, with_ratings_of
 from hushgrid.authority.register import Register
 from hushgrid.authority.servers import SERVER_ROLES
@@ -102,17 +102,17 @@ def recover(
 
 
 def _whole_until(register: Register, newest: Directory) -> float:
-    """Returns the time up to which the backup and that directory have every change.
+    """Returns the time up to which the register and that directory are sure to have every account's change.
 
-    A version that the backup has signed since it was restored says nothing of the time before.
+    A version that was signed since the restore says nothing of the time before. A plain copy can't tell
+    which those are, so it goes by its last change to an account.
     """
-    backed_up_at, backed_up = (
-        register.store.fact("backed_up_at") or 0,
-        register.store.fact("backed_up_version"),
-    )
-    if backed_up is not None and register.version > backed_up:
-        return float(backed_up_at)
-    return float(max(newest.index.signed_at if newest.index else time.time(), backed_up_at))
+    store, signed_at = register.store, newest.index.signed_at if newest.index else time.time()
+    if (backed_up := store.fact("backed_up_version")) is None:
+        notes = msgspec.msgpack.decode(newest.index.notes, type=IndexNotes) if newest.index else None
+        return notes.accounts_changes[-1].made_at if notes and notes.accounts_changes else signed_at
+    backed_up_at = float(store.fact("backed_up_at") or 0)
+    return backed_up_at if register.version > backed_up else max(signed_at, backed_up_at)
 
 
 def _retire_forgotten_hosts(deployment: Deployment, given: list[Issued]) -> list[Peer]:

@@ -65,6 +65,7 @@ def main(arguments: argparse.Namespace) -> int:
 def _settle(arguments: argparse.Namespace, out: Path) -> str:
     with opened(arguments.dir) as deployment:
         _require_whole_books(deployment, arguments.offline)
+        deployment.register.put_back_later_fields()
         accounts = Accounts(deployment.register)
         members, ledgers = accounts.members(accounts.all()), Ledgers(deployment)
         fitted = to_settle(deployment, arguments.month)

@@ -110,6 +110,7 @@ def show_or_invite(arguments: argparse.Namespace) -> None:
         if arguments.not_agent is not None:
             membership.take_back(deployment, _named(deployment.register, arguments), arguments.not_agent)
             _save(deployment)
+        deployment.register.put_back_later_fields()
         pending = deployment.pending_accounts
         if arguments.accounts or arguments.sheet:
             shown = [_shown(deployment, each, pending) for each in _named(deployment.register, arguments)]
