@@ -72,6 +72,7 @@ today's core. For speed, start with [where the time goes at 400,000 homes](where
 | [The board signs how many homes there are of each kind](the-boards-count-of-kinds.md) | Why homes' own claims are not enough | |
 | [The share falls by itself in an outage](the-low-share.md) | Going on through a carrier's outage, and what that gives a cheat | |
 | [Four proposed fixes that were not built](privacy-left-open.md) | A larger blur, a required count of kinds, the low share after a lost log, and a follower's view of hosts | |
+| [Fixes to the board's tools that were not built](the-boards-tools-left-open.md) | Runs of other builds of etcd, and nine proposals that were left | |
 | [Budgets for openings, which cost no interval](budgets.md) | Limits on openings that leak only over days | |
 | [A coarse residual, where it changes nothing](coarse-residual.md) | Rounding the import to hide homes that were left out | |
 
