@@ -1,6 +1,7 @@
 """A day's cost, saving and peak, and its metered import as a file."""
 
 import csv
+import time
 from datetime import datetime
 
 import pytest
@@ -103,3 +104,14 @@ def test_the_last_reading_steers_and_each_plausible_one_counts_once_for_the_mean
         client.post("/api/meter", json={"import_kw": kw, "at": at + later_s}).raise_for_status()
     assert event_site.posted().reading.import_kw == 200
     assert event_site.at_gate().meter_offset_kw == 300
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a reading that is late for steering is dropped"
+)
+def test_a_reading_between_a_gate_and_its_record_counts_for_the_mean(tmp_path):
+    site = Site(tmp_path, Timetable(first_gate_at=time.time() - 400))
+    for kw in 900, 300:
+        site.commit()
+        site.client(site.board(), "meter").post("/api/meter", json={"import_kw": kw}).raise_for_status()
+    assert site.at_gate().meter_offset_kw == 300
