@@ -9,6 +9,7 @@ import sys
 import time
 from contextlib import ExitStack, suppress
 from functools import partial
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import msgspec
@@ -30,11 +31,11 @@ from hushgrid.protocol.record import pack_flags
 from hushgrid.protocol.step import Context
 from hushgrid.services.auditor.config import AuditorConfig
 from hushgrid.services.auditor.pool import addresses_of_workers
-from hushgrid.services.auditor.worker_keys import KNOWN_FILE, introduction, workers_key
+from hushgrid.services.auditor.worker_keys import KNOWN_FILE, check_introduction, introduction, workers_key
 from hushgrid.services.concentrator.config import ConcentratorConfig
 from hushgrid.services.coordinator.config import CoordinatorConfig
 from hushgrid.system.addresses import parse_address
-from hushgrid.system.errors import BadInput
+from hushgrid.system.errors import BadInput, Rejected
 from hushgrid.transport import worker_links
 from hushgrid.transport.config import load_config
 from hushgrid.transport.handed_callers import first_byte_for
@@ -296,3 +297,15 @@ def test_a_link_that_times_out_has_failed_since_its_first_unanswered_frame(monke
     clock.monotonic.return_value = 108.0
     link.link_closed(Mock(), None)
     assert link.failing_since == since
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="an unnamed worker's first key is trusted"
+)
+def test_a_stranger_is_refused_at_an_address_whose_key_the_board_has_not_named(tmp_path):
+    replica, said = (
+        SimpleNamespace(keys=tmp_path, data_dir=tmp_path),
+        introduction(workers_key(tmp_path), b"link"),
+    )
+    with pytest.raises(Rejected):
+        check_introduction(said, b"link", "w1.example:7301", replica)
