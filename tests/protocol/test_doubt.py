@@ -153,6 +153,36 @@ def test_a_home_that_was_left_out_gets_longer_until_it_has_failed_the_longest_wa
     assert waits_s == [1.5, 4, 14, 1.5, 1.5]
 
 
+def test_it_keeps_that_time_for_a_day_though_it_takes_part_meanwhile():
+    watch, waits_s = Watch(), []
+    watch.lose([0])
+    watch.wait(1.5)
+    for idle_s in 300, 300, 86_400:
+        watch.next_interval()
+        watch.table.hear_a_bid(0)
+        watch.now += idle_s
+        watch.next_interval()
+        watch.lose([0])
+        waits_s.append(watch.doubt_lasts_s())
+        watch.hear([0])
+    assert waits_s == [4, 4, 1.5]
+
+
+@pytest.mark.parametrize("is_back_in_time", [True, False], ids=["before the next interval", "later"])
+def test_a_home_that_had_crashed_gains_no_time(is_back_in_time):
+    watch = Watch()
+    watch.lose([0])
+    watch.wait(1.5)
+    watch.table.leave_out([0], of_its_plan=True)
+    if not is_back_in_time:
+        watch.next_interval()
+    watch.wait(2)
+    watch.table.hear_that_it_is_back(0, running_s=1.0, gate_age_s=-1.0)
+    watch.next_interval()
+    watch.lose([0])
+    assert watch.doubt_lasts_s() == 1.5
+
+
 def test_homes_that_were_let_go_and_are_back_stay_on_the_allowance():
     watch = Watch()
     watch.lose([0, 1])

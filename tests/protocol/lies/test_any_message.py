@@ -16,11 +16,8 @@ from tests.protocol.support import LONG_WAIT_S
 HOMES, BAD, OTHER, DEAD = 8, 4, 5, 6
 LIMITS = 50.0, 70.0
 ITS_OWN_LOSS = f"has no row (1 in all; first 'base' of agent {BAD})"
-MOST_S = 5.5 + 2 * LONG_WAIT_S
-"""Virtual: a home's time for its work and its silence, and then the silence of a dead neighbour.
-
-Each of the two is in doubt once.
-"""
+MOST_S = 5.7
+"""Virtual: a home's time for its work and its silence, and then the silence of a dead neighbour."""
 KINDS = [
     m.Hello,
     m.AskHead,
@@ -36,6 +33,7 @@ KINDS = [
 ]
 IN_A_HAND_IN = ["bid", "row", "branches", "keys", "evidence"]
 
+pytestmark = pytest.mark.usefixtures("short_doubt")
 for_every_kind = pytest.mark.parametrize("kind", KINDS, ids=lambda kind: kind.__name__)
 
 
@@ -192,6 +190,18 @@ def test_a_home_that_dawdles(kind, delay_s):
     street = drawing_every_question(kind)
     street.delay(BAD, delay_s, kind)
     assert harm(street) == [] and street.struck
+
+
+@pytest.mark.parametrize("delay_s", [1.3, 3.0, 13.0, 20.0])
+@pytest.mark.parametrize(
+    "kind", [m.Ready, m.Echo, m.Branch, m.HandIn, object], ids=lambda kind: kind.__name__
+)
+def test_with_the_default_waits_it_costs_a_few_times_its_delay(monkeypatch, kind, delay_s):
+    """It pays late three times, and each late answer keeps its dead neighbour in doubt."""
+    monkeypatch.undo()
+    street = drawing_every_question(kind)
+    street.delay(BAD, delay_s, kind)
+    assert harm(street, most_s=MOST_S + LONG_WAIT_S + 4 * min(delay_s, LONG_WAIT_S)) == [] and street.struck
 
 
 @pytest.mark.parametrize("delay_s", [0.2, 0.35, 0.5])

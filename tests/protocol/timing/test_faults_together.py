@@ -136,7 +136,7 @@ def test_a_total_whose_seals_are_late_is_taken_though_a_home_that_it_lacks_is_ba
     network, back_at = street.cluster.network, 5.0 + 20.0 / 4
     street.alter(A_HOME, object, lambda message: None if 3.0 < network.now < back_at else message)
     street.delay("auditor", lambda _: max(0.0, back_at + 2.88 - network.now), m.Seals)
-    street.alter(LEADER, m.AskSeals, lambda ask: plans.add(ask.plan) or ask)
+    street.alter(LEADER, m.AskSeals, lambda ask: plans.add((ask.plan, network.now > back_at + 2.9)) or ask)
     assert street.outcome(A_HOME).left_out == {A_HOME}
     assert len(plans) == 1
 

@@ -8,7 +8,7 @@ from hushgrid.protocol import messages as m
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.protocol.simulated.support import cluster_for
 from tests.protocol.street import A_HOME, Street
-from tests.protocol.support import LEADER, LONG_WAIT_S, sending_through, steady
+from tests.protocol.support import LEADER, sending_through, steady
 
 KINDS = [
     *(m.Summon, m.Hello, m.Prepare, m.Seed, m.Ready, m.Echo, m.Begin, m.Branch, m.Ask, m.HandIn),
@@ -19,7 +19,7 @@ WITH_THE_AUDITOR = [m.Proofs, m.AskSeals, m.Seals, m.AskCellSums, m.CellSums, m.
 
 @pytest.mark.parametrize("times", [1, 3])
 @pytest.mark.parametrize("kind", KINDS + WITH_THE_AUDITOR, ids=lambda kind: kind.__name__)
-def test_a_message_that_is_lost_costs_nobody_its_place(kind, times):
+def test_a_message_that_is_lost_costs_nobody_its_place(kind, times, doubt_s):
     """A neighbour falls silent at each gate, so the cell has something to ask of the home."""
     street, silent, lost = Street(homes=10, intervals=3), A_HOME + 1, []
 
@@ -33,7 +33,7 @@ def test_a_message_that_is_lost_costs_nobody_its_place(kind, times):
         street.alter_by_receiver(sender, kind, lose)
     assert street.outcome(silent).named == {silent: "silent"}
     assert street.outcomes == [("fresh", {silent})] * 3
-    assert len(lost) == times and max(street.clearing_s) < 3 + LONG_WAIT_S
+    assert len(lost) == times and max(street.clearing_s) < 3 + doubt_s
 
 
 def test_a_host_that_loses_the_very_first_record_does_not_start_from_the_second():

@@ -82,4 +82,4 @@ def test_a_last_call_that_is_lost_costs_nobody_their_place(times):
     to_lose = [None] * times
     street.alter(LEADER, m.Ask, lambda ask: to_lose.pop() if ask.branches and to_lose else ask)
     assert street.outcome(leaf).left_out == {leaf}
-    assert street.clearing_s[0] < 2 * (1 + bool(to_lose)) + LONG_WAIT_S and len(to_lose) <= times - 3
+    assert street.clearing_s[0] < 2 + LONG_WAIT_S and len(to_lose) <= times - 3

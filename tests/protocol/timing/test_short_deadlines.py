@@ -34,20 +34,20 @@ def test_a_large_host_that_never_pays_does_not_make_its_cell_late_when_the_leade
     assert street.outcome(A_HOME).left_out == {A_HOME}
 
 
-def test_a_host_wins_no_time_for_its_bid_by_paying_something_else():
+def test_a_host_wins_no_time_for_its_bid_by_paying_something_else(doubt_s):
     home, street = home_at("leaf"), Street()
     dead = home.into[0]
     street.slow_job(dead, NotePass, 30.0)
     street.silence(dead, lambda _: street.cluster.network.now > GATE_S + 2.0)
     street.alter(home.host, m.HandIn, lambda said: replace(said, bid=None))
     assert street.outcome(dead, home.host).left_out == {dead, home.host}
-    assert street.clearing_s[0] < 3.6 + LONG_WAIT_S
+    assert street.clearing_s[0] < 3.6 + doubt_s
 
 
-def test_a_host_that_has_given_its_bid_gets_no_more_time_for_its_disk():
+def test_a_host_that_has_given_its_bid_gets_no_more_time_for_its_disk(doubt_s):
     street = Street(host=sharing_a_host(3), wrap=misbehaving(Peer("host", A_HOME), "withholds_its_row"))
     assert street.outcome(A_HOME).left_out == {A_HOME}
-    assert street.clearing_s[0] < 5.0 + LONG_WAIT_S
+    assert street.clearing_s[0] < 5.0 + doubt_s
 
 
 @pytest.mark.slow
@@ -85,7 +85,7 @@ def test_a_host_that_never_pays_gets_no_third_plan_while_the_leader_waits_for_th
     assert len(plans) == 2
 
 
-def test_a_home_that_lacks_the_last_record_gets_no_time_for_its_disk():
+def test_a_home_that_lacks_the_last_record_gets_no_time_for_its_disk(doubt_s):
     """The leader is back only after the second gate, when a slow disk would have 6 s more."""
     street = Street(intervals=2, deadline_s=19.0)
     network = street.cluster.network
@@ -95,7 +95,7 @@ def test_a_home_that_lacks_the_last_record_gets_no_time_for_its_disk():
     street.alter(A_HOME, m.Ready, lambda said: replace(said, saving_s=None))
     network.after(GATE_S + 2.0, lambda: network.processes[LEADER].pause(18.0))
     assert street.outcomes[-1] == ("fresh", {A_HOME})
-    assert street.clearing_s[-1] < 2.5 + LONG_WAIT_S
+    assert street.clearing_s[-1] < max(2.5, min(doubt_s, 19.0 / 4) + 0.5)
 
 
 def test_nobody_waits_for_it_again_until_it_has_taken_that_record():
@@ -116,14 +116,14 @@ def test_a_pass_that_begins_late_does_not_cut_a_slow_disk_short():
     assert street.outcome() == (set(), {})
 
 
-def test_a_cell_does_not_wait_for_a_dead_home_if_one_that_it_had_lost_is_back():
+def test_a_cell_does_not_wait_for_a_dead_home_if_one_that_it_had_lost_is_back(doubt_s):
     street, stalled, dead = Street(fleet={"min_homes": HOMES - 1}), A_HOME, A_HOME + 1
     network = street.cluster.network
     network.after(GATE_S - 0.1, lambda: network.processes[Peer("host", stalled)].pause(1.0))
     street.slow_job(dead, NotePass, 30.0)
     street.silence(dead, lambda _: network.now > GATE_S + 1.0)
     assert street.outcome(dead).left_out == {dead}
-    assert street.clearing_s[0] < 3.0 + LONG_WAIT_S
+    assert street.clearing_s[0] < 3.0 + doubt_s
 
 
 def test_a_host_whose_answer_was_lost_is_asked_again_at_once():

@@ -21,7 +21,6 @@ from tests.protocol.street import (
     in_every_form,
     sharing_a_host,
 )
-from tests.protocol.support import LONG_WAIT_S
 
 ROUND_TRIP_S = 0.6
 AHEAD = {"first_gate_s": 20.0}
@@ -123,7 +122,7 @@ def test_gossip_that_far_homes_have_held_up_is_tried_again_in_the_next_interval(
 
 @pytest.mark.slow
 @pytest.mark.parametrize("dies", [False, True])
-def test_a_large_home_two_seconds_away_on_a_thin_line_costs_under_seven_on_the_longest_ladder(dies):
+def test_a_large_home_two_seconds_away_on_a_thin_line_costs_under_seven_on_the_longest_ladder(dies, doubt_s):
     street = Street(homes=8, limits=(-1e6, 1e6), fleet={"rating_kw": np.full(GENERATORS + 8, 200.0)}, **AHEAD)
     street.delay(A_HOME, sending_s(500), queued=True)
     street.delay(A_HOME, 2.0)
@@ -132,4 +131,4 @@ def test_a_large_home_two_seconds_away_on_a_thin_line_costs_under_seven_on_the_l
         street.silence_at_the_gate(A_HOME)
     if street.outcomes != [("fresh", {A_HOME} if dies else set())]:
         raise RuntimeError("other hosts took part than were alive")
-    assert street.clearing_s[0] < 7.0 + LONG_WAIT_S * dies
+    assert street.clearing_s[0] < 7.0 + doubt_s * dies

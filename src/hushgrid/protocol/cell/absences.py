@@ -12,7 +12,7 @@ import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Set
 from dataclasses import dataclass
-from typing import Literal, get_args
+from typing import Literal, NamedTuple, get_args
 
 import numpy as np
 
@@ -30,7 +30,13 @@ Debt = Literal["seeds", "pass", "echo"]
 _LARGEST_USUAL_RATING_KW = 100.0
 _LARGE_HOME = 10  # times the usual rating
 _NOT_HEALTHY = 3
-"""A host that has missed so many intervals running, or the long wait, gains no more time by that."""
+"""A host that has been left out so often, or after the long wait, gains no more time by that."""
+_MISSES_COUNT_FOR_S = 86_400.0
+
+
+class _Misses(NamedTuple):
+    times: int = 0
+    last_at: float = -math.inf
 
 
 @dataclass(slots=True)
@@ -45,7 +51,10 @@ class _Row:
     is_out: bool = False
     """This interval has gone on without it."""
     was_heard: bool = False
+    has_crashed: bool = False
+    """It has started again since it fell silent."""
     has_restarted: bool = False
+    """Since the gate."""
 
 
 class Absences:
@@ -65,8 +74,8 @@ class Absences:
         self.interval = -1
         self._rows: dict[int, _Row] = {}
         self._owing: dict[Debt, Set[int]] = dict.fromkeys(get_args(Debt), frozenset())
-        self._misses = Counter[int]()
-        """By host that is alive: how many intervals running have gone on without it."""
+        self._misses: dict[int, _Misses] = {}
+        """By host: the intervals that have lately gone on without it, although it did not crash."""
         self._begun_again: set[int] = set()
         """Those whose silence has begun again in this interval. That is once, or one could hold it up."""
         self._weights: list[float] = []
@@ -88,11 +97,12 @@ class Absences:
         self.follow("seeds", cell.carrying)
 
     def _end_an_interval(self) -> None:
+        now = self._now()
+        self._misses = {h: it for h, it in self._misses.items() if now < it.last_at + _MISSES_COUNT_FOR_S}
         for host, row in self._rows.items():
-            if row.has_restarted:
-                del self._misses[host]
-            elif row.is_out and (host in self.lost or not row.is_down):
-                self._misses[host] = _NOT_HEALTHY if row.is_down else self._misses[host] + 1
+            if row.is_out and not row.has_crashed and (host in self.lost or not row.is_down):
+                times = _NOT_HEALTHY if row.is_down else self._times_missed(host) + 1
+                self._misses[host] = _Misses(times, now)
         self._rows = {
             host: _Row(row.since_s, is_down=row.is_down)
             for host, row in self._rows.items()
@@ -105,10 +115,8 @@ class Absences:
         numbers = self.cell.host_numbers if self.cell else ()
         own = {host: cell.own_host[number] for host, number in enumerate(numbers) if number in cell.own_host}
         self._rows = {own[host]: row for host, row in self._rows.items() if host in own}
-        self._misses, self.lost = (
-            Counter({own[host]: count for host, count in each.items() if host in own})
-            for each in (self._misses, self.lost)
-        )
+        self._misses = {own[host]: each for host, each in self._misses.items() if host in own}
+        self.lost = Counter({own[host]: plans for host, plans in self.lost.items() if host in own})
         self._begun_again = {own[host] for host in self._begun_again if host in own}
         self.cell, self._weights, self._homes = cell, _weights_of(cell), cell.home_count
 
@@ -149,7 +157,8 @@ class Absences:
 
     def hear_a_bid(self, host: int) -> None:
         """Whatever else it owes is a new debt."""
-        del self._misses[host]
+        if self._times_missed(host) >= _NOT_HEALTHY:
+            self._misses[host] = self._misses[host]._replace(times=1)
         if (row := self._rows.get(host)) and not row.has_restarted:
             self._note_an_answer(host, row)
             self._rows[host] = _Row(self._listened_s)
@@ -163,9 +172,13 @@ class Absences:
         if (host := self._own(number)) is None:
             return
         row, now_s = self._rows.get(host), self._listened_s
+        if host in self._misses and running_s < self._now() - self._misses[host].last_at:
+            del self._misses[host]
+        if row:
+            row.has_crashed |= running_s < now_s - row.since_s
         if running_s < gate_age_s and not self._has_a_generator(host):
             row = self._rows.setdefault(host, _Row(now_s))
-            row.is_down = row.has_restarted = True
+            row.is_down = row.has_crashed = row.has_restarted = True
         elif row and not row.has_restarted and host not in self._begun_again:
             self._begun_again.add(host)
             self._note_an_answer(host, row)
@@ -237,8 +250,11 @@ class Absences:
         return {host for host, row in waited_for if not row.was_heard and row.ready_at_s == math.inf}
 
     def lately_slow(self) -> set[int]:
-        """Returns the hosts that have given no bid since a pass went on without them."""
+        """Returns the hosts that a pass has lately gone on without."""
         return {*self._misses, *self.lost}
+
+    def _times_missed(self, host: int) -> int:
+        return self._misses[host].times if host in self._misses else 0
 
     def _silent_s(self, row: _Row) -> float:
         now_s = self._listened_s
@@ -247,9 +263,9 @@ class Absences:
         return now_s - max(row.since_s, self._answered_at_s if now_s < self._calm_at_s else -math.inf)
 
     def _least_s(self, host: int, row: _Row) -> float:
-        """A host that was left out last time gets longer, so that none is left out again and again."""
+        """A host that was lately left out gets longer, so that none is left out again and again."""
         assert self.cell
-        waits, misses = self._waits, self._misses[host]
+        waits, misses = self._waits, self._times_missed(host)
         if self._moves_the_price(host):
             return waits.generator_s
         homes = self.cell.host_homes.item(host)
