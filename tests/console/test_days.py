@@ -106,12 +106,21 @@ def test_the_last_reading_steers_and_each_plausible_one_counts_once_for_the_mean
     assert event_site.at_gate().meter_offset_kw == 300
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a reading that is late for steering is dropped"
-)
-def test_a_reading_between_a_gate_and_its_record_counts_for_the_mean(tmp_path):
-    site = Site(tmp_path, Timetable(first_gate_at=time.time() - 400))
+@pytest.mark.parametrize(("after_the_gate_s", "offset_kw"), [(10, 0), (100, 300)])
+def test_a_reading_between_a_gate_and_its_record_counts_if_its_minute_is_of_that_interval(
+    tmp_path, after_the_gate_s, offset_kw
+):
+    site = Site(tmp_path, Timetable(first_gate_at=time.time() - 300 - after_the_gate_s))
     for kw in 900, 300:
         site.commit()
         site.client(site.board(), "meter").post("/api/meter", json={"import_kw": kw}).raise_for_status()
-    assert site.at_gate().meter_offset_kw == 300
+    assert (site.posted().reading.import_kw, site.at_gate().meter_offset_kw) == (300, offset_kw)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reading needs its interval's record")
+def test_an_interval_whose_record_comes_after_its_end_is_metered(tmp_path):
+    site = Site(tmp_path, Timetable(first_gate_at=time.time() - 700))
+    site.commit()
+    site.client(site.board(), "meter").post("/api/meter", json={"import_kw": 900}).raise_for_status()
+    site.commit(2, reason="no_auditor")
+    assert not site.at_gate().bid.meter_stale

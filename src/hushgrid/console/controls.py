@@ -256,7 +256,12 @@ def _add_inputs(router: APIRouter, board: Board, writer: Writer) -> None:
             is_late = reading.is_late(board.timetable) or not reading.replaces(posted.reading)
             is_plausible = terms.is_plausible(body.import_kw)
             filed.append(FiledReading(interval=reading.interval, plausible=is_plausible, late=is_late))
-            return None if is_late else Post(reading=reading.after(posted.reading, terms))
+            if not is_late:
+                is_first = posted.reading is None or posted.reading.interval != reading.interval
+                return Post(reading=reading.after(posted.held_reading if is_first else posted.reading, terms))
+            held = reading.while_held(board.timetable) if body.interval is None else None
+            is_newest = held is not None and held.replaces(posted.held_reading)
+            return Post(held_reading=held.after(posted.held_reading, terms)) if held and is_newest else None
 
         next_gate, answer = (await writer.post(request, edit)).next_gate, filed[-1]
         return answer.model_copy(update={"late": answer.late or next_gate > answer.interval + 1})

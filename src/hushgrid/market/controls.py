@@ -55,6 +55,8 @@ REFUSED = "refused: "
 BY_THE_BOARD = "the board"
 """It ends a relief whose substation is out of bounds. No token's name has a space."""
 _MOST_SPANS = 2000
+_MINUTES = 5
+"""In an interval."""
 BETWEEN_POSTS_S = 0.001
 _MARK = b"HGP1"
 """Then come a checksum and a msgpack map. Earlier releases wrote the map alone. No flipped bit makes the mark
@@ -269,6 +271,12 @@ class Reading(msgspec.Struct, frozen=True):
             return earlier is None or earlier.interval < self.interval
         return self.taken_at is None or earlier.taken_at is None or self.taken_at >= earlier.taken_at
 
+    def while_held(self, timetable: Timetable) -> Self | None:
+        """Returns a late one as of the next interval, if all of the minute that it averages lies in that."""
+        at, minute_s = self.taken_at or self.came_at or 0.0, (timetable.period_s or 0.0) / _MINUTES
+        is_within = timetable.interval_at(at - minute_s) == timetable.interval_at(at) == self.interval + 1
+        return msgspec.structs.replace(self, interval=self.interval + 1) if is_within else None
+
     def is_late(self, timetable: Timetable) -> bool:
         """Returns whether it came after the one gate at which it could count. It is then not posted."""
         gate_at = timetable.gate_at(self.interval + 1)
@@ -345,6 +353,8 @@ class Posted(msgspec.Struct, frozen=True):
     """In order, by the half hour."""
     substation_reading: Reading | None = None
     """Only one substation is relieved at a time."""
+    held_reading: Reading | None = None
+    """It came while devices waited for its interval's record. It steers nothing, and counts for the mean."""
 
     @classmethod
     def for_chain(cls, data: bytes, timetable: Timetable) -> Self:

@@ -30,6 +30,7 @@ class Post(msgspec.Struct, frozen=True, omit_defaults=True):
     nominations: tuple[Nomination, ...] = ()
     plan: tuple[Planned, ...] = ()
     substation_reading: Reading | None = None
+    held_reading: Reading | None = None
     first_gate: int = 0
     """The first that was open when those nominations were made. No earlier interval looks ahead to them."""
 
@@ -63,6 +64,7 @@ def in_force(posts: Sequence[Post]) -> tuple[Posted, set[int]]:
     orders = dict(by_time[at] for at in sorted(by_time)[-MOST_CHANGES:])
     ends = {order.at: posts[place].last_interval for place, order in orders.items()}
     read, loads = _newest(post.reading for post in posts), _newest(post.substation_reading for post in posts)
+    held = _newest(post.held_reading for post in posts)
     posted = Posted(
         orders=tuple(orders.values()),
         reading=next(iter(read.values()), None),
@@ -73,8 +75,15 @@ def in_force(posts: Sequence[Post]) -> tuple[Posted, set[int]]:
         earlier_nominations=tuple(each for _, each in earlier if each.import_kw is not None),
         plan=tuple(each for _, each in plan),
         substation_reading=next(iter(loads.values()), None),
+        held_reading=next(iter(held.values()), None),
     )
-    return posted, {*(place for place, _ in prices + nominations + earlier + plan), *orders, *read, *loads}
+    return posted, {
+        *(place for place, _ in prices + nominations + earlier + plan),
+        *orders,
+        *read,
+        *loads,
+        *held,
+    }
 
 
 def posts_in(posted: Posted) -> list[Post]:
