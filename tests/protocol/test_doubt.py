@@ -53,9 +53,12 @@ class Watch:
         return self.now - began_at
 
     def next_interval(self):
-        """The missing were left out, and have since answered."""
+        """The missing were left out, and have answered the record. Then the cell is idle."""
         self.table.leave_out(self.missing, of_its_plan=True)
-        self.hear(self.missing)
+        for host in self.missing:
+            self.table.hear_that_it_is_back(host, math.inf, -math.inf)
+        self.wait(20)
+        self.missing = set()
         self.interval += 1
         self.prepare()
 

@@ -9,13 +9,24 @@ from msgspec.structs import replace
 from hushgrid.fleet.names import Peer
 from hushgrid.market.bids import Bids, Row
 from hushgrid.protocol import messages as m
+from hushgrid.protocol.cell import doubt
 from hushgrid.protocol.device.jobs import ProveBids
 from hushgrid.protocol.route import DIRECT, Route
 from hushgrid_testbed.simulator.audit import audit
 from hushgrid_testbed.simulator.machines import Process
 from hushgrid_testbed.simulator.nemesis import Nemesis
 from tests.protocol.simulated.support import leader_of
-from tests.protocol.street import A_HOME, ALL_IN, GENERATORS, HOMES, LEADER, PRICE, Street, usual_rows
+from tests.protocol.street import (
+    A_HOME,
+    ALL_IN,
+    GENERATORS,
+    HOMES,
+    LEADER,
+    PRICE,
+    Street,
+    home_at,
+    usual_rows,
+)
 from tests.protocol.support import LONG_WAIT_S, USUAL_WAIT_S, once_at, play_until
 
 GATE_S, DEADLINE_S = 20.0, 240.0
@@ -181,6 +192,24 @@ def test_homes_that_start_after_the_gate_and_are_slow_to_catch_up_hold_up_nothin
     street.delay({*off}, 2.5, m.Acted)
     assert street.outcomes[2] == ("fresh", {*off})
     assert street.clearing_s[2] < USUAL_WAIT_S
+
+
+@pytest.mark.parametrize("kind", [m.HandIn, m.Branch], ids=["its bid", "its row"])
+def test_a_home_that_stalls_in_every_pass_is_left_out_once_at_most(monkeypatch, kind):
+    monkeypatch.setattr(doubt, "HARDLY_MATTER", 0.05)  # as in a cell of 1,000 homes
+    monkeypatch.setattr(doubt, "MAY_BE_LEFT_OUT", 0.1)
+    street, stalled_in = town(intervals=5, deadline_s=59.0), set()
+    cluster, home = street.cluster, home_at("leaf").host
+
+    def stall(said):
+        if cluster.interval in stalled_in:
+            return said
+        stalled_in.add(cluster.interval)
+        cut_off(street, [home], 3.0)
+        return said
+
+    street.alter(home, kind, stall)
+    assert street.outcomes == [("fresh", {home})] + [ALL_IN] * 4
 
 
 def test_a_crowd_that_is_dead_is_waited_for_once():

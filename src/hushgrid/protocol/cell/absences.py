@@ -50,6 +50,8 @@ class _Row:
     is_down: bool = False
     is_out: bool = False
     """This interval has gone on without it."""
+    misses: int = 0
+    """How many it has from the next interval on, if this one counts."""
     was_heard: bool = False
     has_crashed: bool = False
     """It has started again since it fell silent."""
@@ -100,9 +102,8 @@ class Absences:
         now = self._now()
         self._misses = {h: it for h, it in self._misses.items() if now < it.last_at + _MISSES_COUNT_FOR_S}
         for host, row in self._rows.items():
-            if row.is_out and not row.has_crashed and (host in self.lost or not row.is_down):
-                times = _NOT_HEALTHY if row.is_down else self._times_missed(host) + 1
-                self._misses[host] = _Misses(times, now)
+            if row.misses and not row.has_crashed:
+                self._misses[host] = _Misses(row.misses, now)
         self._rows = {
             host: _Row(row.since_s, is_down=row.is_down)
             for host, row in self._rows.items()
@@ -204,6 +205,8 @@ class Absences:
         """One that drops out of a second plan is down, whatever the cause."""
         for host in hosts:
             row = self._rows.setdefault(host, _Row(self._listened_s))
+            if not row.is_out and (of_its_plan or not row.is_down):
+                row.misses = _NOT_HEALTHY if row.is_down else self._times_missed(host) + 1
             row.is_out = True
             if of_its_plan:
                 self.lost[host] += 1
