@@ -697,6 +697,9 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [LI2](LI2-returning-homes-hold-up-their-cell.md) | homes that came back held up their cell until the leader dropped it | fixed |
 | [CO8](CO8-a-successor-publishes-a-false-shortage.md) | a new leader published a shortage of the wrong size | fixed |
 | [TG1](TG1-a-stalling-home-is-left-out-every-other-interval.md) | a home that stalled at each gate was left out again and again | fixed |
+| [TG2](TG2-one-home-of-a-young-cell-made-the-market-stale.md) | one home of a young cell made the market stale | fixed |
+| [TG3](TG3-a-broker-that-kept-restarting-stopped-the-market.md) | a broker that kept restarting stopped the market | fixed |
+| [TG4](TG4-a-generator-that-missed-the-last-record-got-no-wait.md) | a generator that missed the last record got no wait | fixed |
 | [CO5](CO5-a-concentrator-cut-in-a-pass-keeps-its-cells.md) | a concentrator that lost its brokers in a pass kept its cells | fixed |
 | [CO7](CO7-a-cell-that-cannot-send-proofs-never-moves.md) | a cell whose proofs could not reach the auditor never moved | fixed |
 | [CO9](CO9-a-cell-never-gets-the-record.md) | a cell that was cut off after its total never got the record | fixed |

@@ -60,6 +60,20 @@ def seconds_in_doubt(
     return in_doubt
 
 
+@pytest.mark.parametrize(("up_s", "down_s"), [(6, 4), (1, 1), (8, 15)])
+@pytest.mark.parametrize("flapping", ["a", "ab"])
+def test_a_broker_that_keeps_restarting_is_written_off_if_the_other_is_steady(flapping, up_s, down_s):
+    returns, in_doubt = Returns(["a", "b"], 0, Whereabouts(lambda: range(100), lambda _: "a")), []
+    for now in range(300):
+        for broker in "ab":
+            if broker in flapping and now % (up_s + down_s) >= up_s:
+                returns.note_hang_up(broker)
+            else:
+                returns.note_probe(broker, now)
+        in_doubt += [now] * (returns.route(now).sound_at < now)
+    assert (max(in_doubt) < 2 * WAY_BACK_S + WAY_AFTER_A_RETURN_S) == (flapping == "a")
+
+
 @pytest.mark.parametrize(
     ("away", "hangs_up", "doubt_s"),
     [

@@ -50,6 +50,8 @@ class Returns:
         self._hung_up: set[str] = set()
         """Since that probe."""
         self._settled_at = self._heard_at = -math.inf
+        self._returns_at = dict.fromkeys(brokers, (-math.inf, -math.inf))
+        """By broker: its first and newest return, of those that followed each other within a way back."""
 
     def note_hang_up(self, broker: str) -> None:
         self._hung_up.add(broker)
@@ -60,6 +62,9 @@ class Returns:
         if was_away and broker in self._in_use():
             way_s = WAY_BACK_S if self._is_cut(sent_at) else WAY_AFTER_A_RETURN_S
             self._settled_at = max(self._settled_at, sent_at + way_s)
+        if was_away:
+            first_at, last_at = self._returns_at[broker]
+            self._returns_at[broker] = first_at if sent_at < last_at + WAY_BACK_S else sent_at, sent_at
         self._hung_up.discard(broker)
         self._whereabouts.exodus.pop(broker, None)
         self._sent_at[broker] = max(self._sent_at[broker], sent_at)
@@ -88,7 +93,13 @@ class Returns:
     def _in_use(self) -> dict[str, float]:
         """Returns the brokers that may still have hosts. None is written off while no other works."""
         newest_at = max(self._sent_at.values())
-        return {broker: at for broker, at in self._sent_at.items() if not self._is_empty(broker, newest_at)}
+        working = {b: at for b, at in self._sent_at.items() if not self._is_empty(b, newest_at)}
+        return {b: at for b, at in working.items() if not self._keeps_failing(b, newest_at)} or working
+
+    def _keeps_failing(self, broker: str, now: float) -> bool:
+        """Its hosts have then had as long to leave it as if it had stayed away."""
+        first_at, last_at = self._returns_at[broker]
+        return first_at + _LOGS_IN_WITHIN_S < last_at and first_at + WAY_BACK_S <= now < last_at + WAY_BACK_S
 
     def _is_empty(self, broker: str, now: float) -> bool:
         """The hosts' word also dates the failure, which may be older than this node's probes."""

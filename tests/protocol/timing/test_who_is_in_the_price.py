@@ -95,6 +95,16 @@ def test_so_is_one_that_the_last_record_left_out_and_is_slow_to_get_ready():
     assert_true(street)
 
 
+def test_or_that_has_come_back_since_and_is_out_of_reach_again():
+    street = town(intervals=2, deadline_s=59.0)
+    play_until(street.cluster, 4.0)
+    street.cluster.kill(Peer("host", 0), 25.0)
+    play_until(street.cluster, GATE_S + 50)
+    street.cluster.network.reset(Peer("host", 0), LEADER, 11.0)
+    assert street.outcomes[0][1] == {0}
+    assert_true(street)
+
+
 def test_so_is_one_home_with_a_large_rating():
     ratings_kw = np.full(GENERATORS + HOMES, 30.0)
     ratings_kw[A_HOME] = 3000.0
@@ -166,6 +176,15 @@ def test_a_cell_that_has_just_lost_all_its_hosts_is_waited_for_though_its_probes
     play_until(street.cluster, GATE_S + 57)
     cut_off(street, SECOND_CELL, away_s)
     assert street.outcomes == [ALL_IN, outcome]
+
+
+def test_but_not_one_that_had_only_a_few_running():
+    street, running = town("cells", deadline_s=59.0, intervals=2), sorted(SECOND_CELL)[:3]
+    play_until(street.cluster, 2.0)
+    cut_off(street, SECOND_CELL.difference(running), 1e6)
+    play_until(street.cluster, GATE_S + 30)
+    cut_off(street, running, 1e6)
+    assert street.outcomes == [("fresh", SECOND_CELL.difference(running)), ("fresh", SECOND_CELL)]
 
 
 def test_homes_that_return_in_a_wave_take_part_though_their_cell_had_its_total():

@@ -74,6 +74,8 @@ class Absences:
         self._may_be_adopting = may_be_adopting
         self._waits = doubt.Waits(math.inf, math.inf, math.inf, math.inf)
         self.interval = -1
+        self._has_missed_one = False
+        """Another node may have run the last interval."""
         self._rows: dict[int, _Row] = {}
         self._owing: dict[Debt, Set[int]] = dict.fromkeys(get_args(Debt), frozenset())
         self._misses: dict[int, _Misses] = {}
@@ -92,6 +94,7 @@ class Absences:
         """Call it as an interval is prepared, or prepared again under another directory."""
         self._waits = doubt.waits_for(settings.silence_s, settings.deadline_s, self._route().way_back_s)
         if interval != self.interval:
+            self._has_missed_one = interval != self.interval + 1
             self._end_an_interval()
         if cell is not self.cell:
             self._renumber(cell)
@@ -197,9 +200,10 @@ class Absences:
             self._rows[host].is_at_work = True
 
     def note_down(self, hosts: Iterable[int]) -> None:
-        """An earlier leader has waited for them in vain."""
-        for host in (self._rows.keys() & hosts) - self._begun_again:
-            self._rows[host].is_down = True
+        """The last interval went on without them. That is news only if this node did not run it."""
+        if self._has_missed_one:
+            for host in (self._rows.keys() & hosts) - self._begun_again:
+                self._rows[host].is_down = True
 
     def leave_out(self, hosts: Iterable[int], of_its_plan: bool) -> None:
         """One that drops out of a second plan is down, whatever the cause."""

@@ -321,7 +321,7 @@ class Summing:
         """So many hosts don't all fail by chance, so the way to them has, where no probe can see that."""
         cell = self._fleet.cell(number)
         lacks_all = number not in self.totals and self._summed[number].homes_at_most is not None
-        return lacks_all and cell.carrying_count >= _MANY_HOSTS and self._gate.has_lately_had(cell)
+        return lacks_all and self._gate.hosts_last_counted(cell) >= _MANY_HOSTS
 
     def _mind_an_outage(self, began_at: float) -> None:
         """An outage lasts until the answers that end it. A cell that is still at work shows none."""

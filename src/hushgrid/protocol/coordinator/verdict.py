@@ -60,10 +60,10 @@ class Gate:
         numbers, lists = self.fleet.generator_numbers, self.previous.lists if self.previous else None
         return tuple(numbers[are_in(lists.left_out, numbers)].tolist()) if lists else ()
 
-    def has_lately_had(self, cell: Fleet) -> bool:
-        """Returns whether the last record was fresh, and counted any agent of that cell."""
+    def hosts_last_counted(self, cell: Fleet) -> int:
+        """Returns how many of that cell's hosts had an agent in the last record, if it was fresh."""
         lists = self.previous.lists if self.previous and self.previous.status == "fresh" else None
-        return lists is not None and bool(are_in(lists.participants, cell.agent_numbers).any())
+        return len({*cell.host[are_in(lists.participants, cell.agent_numbers)].tolist()}) if lists else 0
 
 
 class Verdict(NamedTuple):
