@@ -12,6 +12,9 @@ Status: partly fixed
   We tried sending the record out as soon as an append had failed. Every host then followed it. But three stories of a leader that is cut from etcd failed,
   two of them with four findings each of "acted on a record that was not committed", and the API would say stale meanwhile. So it was taken out.
   It would not help if the lone leader dies at that moment either.
+  We later worked through a second way, and did not build it: the leader gives up its term, and sends the record if no other coordinator has taken one some seconds later.
+  Every console would then need the auditor's newest record, or it would reissue the old schedule as stale while the devices follow the new one. And a read of the ledger just as that
+  comes back could still miss a record that devices have acted on, which the fault campaign forbids.
 - **A host's clock jumps after it has bid.** That is fixed: see [K66](K66-a-step-of-a-clock-cost-the-interval.md).
 
 In the cases that are left, the next record's `not_acted` says so.
