@@ -106,6 +106,7 @@ They also list some faults that have no file here.
 | [KN1](KN1-an-old-image-undid-a-choice.md) | a box that booted from a recent image went back to earlier choices in silence | partly fixed |
 | [CN16](CN16-lost-disk-loses-a-pumps-rest.md) | a lost disk loses an SG-Ready pump's rest | open |
 | [KN15](KN15-shared-or-sparse-meter.md) | a car gets more or less than `energy_kwh` with a shared or sparse meter | open |
+| [TH2](TH2-unit-that-refuses-zero.md) | a unit that refused zero was told `min_kw` for good | partly fixed |
 
 ## Closed
 
@@ -783,6 +784,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [PG18](PG18-stopped-sums-rise.md) | sums that had stopped rose once more | fixed |
 | [PG19](PG19-narrow-phone.md) | the home's page did not fit 320 px | fixed |
 | [TF5](TF5-a-move-out-barred-a-substation-in-silence.md) | a move-out put a substation out of bounds in silence | fixed |
+| [TH1](TH1-ramp-limit-keeps-an-engine-on.md) | with the default ramp limit, an engine never stopped | fixed |
 
 ## Suspected, and tried without harm
 

@@ -37,6 +37,13 @@ def test_one_that_has_bid_to_load_takes_none_until_a_record_takes_that_bid():
     assert plant.at_the_gate[-1] == (0, True) and plant.told == (3000, True)
 
 
+def test_one_that_takes_load_while_it_is_starting_is_reported_and_then_counted():
+    plant = starting()
+    plant.machine.output_kw = 2000
+    plant.port.report("power_kw", -2000)
+    assert plant.run(1, 900.0) == ["running"] and plant.alarms[-1] and plant.scheduled_kw[-1] >= 2000
+
+
 def test_a_bid_starts_no_engine():
     plant = Plant(120)
     plant.run(8, 50.0)
@@ -76,7 +83,12 @@ def test_one_that_the_market_can_not_do_without_does_not_stop(down_kw_per_min):
     assert "needed" in plant.run(60, -100.0) and not plant.machine.stopped_at
     assert sum(kw < 2000 for kw in plant.scheduled_kw[-60:]) <= 10
     plant.needed_kw = 0.0
-    assert plant.run(20, -100.0)[-1] == "off"
+    assert plant.run(45, -100.0)[-1] == "off"
+
+
+def test_a_price_that_a_ramp_limit_has_raised_does_not_call_off_a_stop():
+    plant = running(-500.0, ramp_down_kw_per_min=1000)
+    assert plant.run(2, 20.0 + 200.0)[0] == "stopping" and not plant.machine.is_turning
 
 
 @pytest.mark.parametrize("intervals", [0, 1])

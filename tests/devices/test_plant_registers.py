@@ -105,6 +105,11 @@ def test_a_unit_that_has_no_run_and_refuses_zero_is_turned_down_reported_and_lef
     assert "refuses a setpoint of zero" in plant.port.fault
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its setpoint's register must hold something")
+def test_an_engine_that_is_starting_is_told_no_load_although_its_controller_refuses_zero():
+    assert Registers(0, least_kw=2000).serve(told(0.0)) == (0, 1)
+
+
 def test_no_engine_is_started_while_its_setpoint_is_refused():
     plant = Registers(0, least_kw=9000)
     assert plant.serve(told(-2000.0))[1] == 0 and "refuses a write to register 200" in plant.port.fault

@@ -122,7 +122,7 @@ class Appliance:
     is_just_let_go: bool = False
     """It is a generator that was steered until this gate. Nobody knows yet what its own default does."""
     has_left_its_line: bool = False
-    """It is a generator that was let go, or has stopped, and ended the last interval far from its line."""
+    """It is a generator that was let go, or stopped or loaded by itself, and so is far from its line."""
     is_out: bool = False
     """It is a generator that the newest record lists as out."""
     is_ramping_out: bool = False
@@ -178,7 +178,12 @@ class Appliance:
         self.is_just_let_go = self.is_let_go and not was_let_go and not self.is_switched_off
         seen = Seen(line_kw, line_kw, line_kw, self.port.fixed_kw())
         has_stopped = self.state is not None and self.state.is_at_rest and (self.held_kw or 0.0) < 0
-        self.has_left_its_line = has_stopped or (self.is_let_go and was_let_go and seen.is_far_off)
+        has_loaded = (
+            self.state is not None and self.state.is_on and self.state.has_given and self.held_kw == 0
+        )
+        self.has_left_its_line = (
+            has_stopped or has_loaded or (self.is_let_go and was_let_go and seen.is_far_off)
+        )
 
     def unreached(self, allowed_s: float) -> str | None:
         """Says so if it has been cut off for longer than that, or is a generator whose readings have stopped.

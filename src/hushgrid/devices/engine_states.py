@@ -27,6 +27,8 @@ Phase = Literal["off", "starting", "loading", "running", "needed", "stopping", "
 
 _RETRIED_AFTER = 6
 """Intervals after a trip, at the soonest."""
+_NEEDED_FOR = 3 * HOUR
+"""Each offer to go on that is taken sets a high price, so it is not made often."""
 _ROUNDING = 1e-6
 """A choice that is worth no more than this is a tie, and changes nothing."""
 _SINCE, _BID_IN, _SEEN_IN, _FIRM_KW = " since", " bid in", "seen in", "firm kw"
@@ -165,7 +167,7 @@ def free_from(engine: Engine, state: State, period_s: float) -> int:
         "tripped": max(rest, _RETRIED_AFTER),
         "starting": intervals_in(engine.start_min, period_s),
         "running": run,
-        "needed": max(run, HOUR),
+        "needed": max(run, _NEEDED_FOR),
     }
     return state.since + waits.get(state.phase, 0)
 

@@ -15,6 +15,8 @@ from hushgrid.devices.models.generator import Generator
 from hushgrid.devices.models.model import Segment, limits_kw
 from hushgrid.market.units import Floats, Limits
 
+_SHARE_OF_THE_CAP = 0.1
+
 
 class Generators:
     def __init__(self, devices: Sequence[Appliance], period_s: float, settle_s: float) -> None:
@@ -144,7 +146,8 @@ def cover_for_its_hold(unit: Appliance, minutes: float, limits: Limits) -> Segme
     """Returns the segment that takes a unit's bid as far as its held setpoint, if only a choice leaves that.
 
     Its price is beyond the market's limits, so no fresh record takes it. But an engine that stops by choice
-    offers it at its cost, since the market may not balance without it.
+    offers it, since the market may not balance without it. That is well above its cost, or a ramp limit or a
+    schedule would keep it on too.
     """
     model, held_kw = unit.port.model, unit.held_kw
     if not isinstance(model, Generator) or held_kw is None or unit.is_unsteered:
@@ -154,7 +157,8 @@ def cover_for_its_hold(unit: Appliance, minutes: float, limits: Limits) -> Segme
     is_leaving = unit.is_ramping_out or unit.is_out
     if held_kw < least_kw and not unit.is_on and not (unit.state and unit.state.is_at_rest):
         more_kw = max(held_kw, power_kw - float(model.ramp_kw_per_min) * minutes) - least_kw
-        price = cap + 1 if is_leaving or unit.can_not_load else min(max(model.dearest_price, floor), cap)
+        need_price = min(max(model.dearest_price, floor) + _SHARE_OF_THE_CAP * cap, cap)
+        price = cap + 1 if is_leaving or unit.can_not_load else need_price
         return Segment(0.0, min(0.0, more_kw), price, price)
     if held_kw > most_kw and (is_leaving or isinstance(model, Engine)):
         was_started_by_hand = not held_kw and isinstance(model, Engine) and model.is_giving(power_kw)
