@@ -42,7 +42,7 @@ class Agent:
         self.journal = FileJournal(folder / "journal", None)
         self.home = homes._Home(config, runtime, print, lambda at: homes._saved_bids(self.journal, at))
         self.home.host = mock.Mock(**{"device.clock.own": time.time, "device.clock.latest_own": time.time})
-        self.home.host.newest_record = None, None
+        self.home.host.newest_record, self.home.host.lost_intervals = (None, None), 0
         self.ports = {device.name: device.port for device in config.devices}
 
     def report(self, device, **readings):
