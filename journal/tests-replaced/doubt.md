@@ -17,6 +17,7 @@ fleet of 30, and so contradicted the tests of a home that stalls. Participation 
 | `test_a_cell_is_not_dropped_as_late…` | It patched three constants that are gone | The same check |
 | `test_hosts_have_their_time_to_dial_a_broker_that_starts_long_after_the_leader` | It models hosts out of reach by killing them, so their hellos now hide that too | The same check |
 | `test_it_gets_its_cell_back_once_it_is_mended…` | The simulator's route now says when it is cut, so a try that fails ends at once | The mended case shows the try. The other no longer does |
+| `test_its_homes_follow_a_new_directory…` in `field/test_swarm.py` | Its period has one wait more. With 16 s, a home that died before its bid left no time before the second gate for the new directory, or to start again | The same checks |
 | The cheat `grows_a_set` | It waits for its victim from the last message that it withheld | It still strikes |
 
 A second reader, who had not written the change, planted two bugs that the first version of these limits let through. The rows on waits of 1.5 s came from that.

@@ -16,6 +16,7 @@ from hushgrid_testbed.cluster.swarm import with_the_swarm
 from hushgrid_testbed.faults.injection import Faults
 from hushgrid_testbed.scenario.generate import Recipe, generate
 from hushgrid_testbed.scenario.scenario import load_scenario
+from tests.protocol.support import LONG_WAIT_S
 from tests.testbed.cluster.runs import assert_checks_clean, hushgrid, lines
 from tools.swarm import build
 
@@ -54,7 +55,7 @@ def test_its_homes_follow_a_new_directory_by_which_some_join_and_others_leave(tm
         min_share=0.75,
     )
     write_town(scenario := tmp_path / "scenario", town)
-    options = Options(field=True, swarm=True, cell_hosts=30, period_s=16)
+    options = Options(field=True, swarm=True, cell_hosts=30, period_s=16 + LONG_WAIT_S)
     with Launcher(load_scenario(scenario), out := tmp_path / "run", options) as launcher:
         turnover = Turnover(launcher, joining=12, leaving=3)
         launcher.start()
