@@ -24,6 +24,7 @@ Without the last step the homes left for want of a beacon. Forgiving every slow 
 The transport's half of LI3 had the same cause. A concentrator also took a rush of logins for a cut, since no probe came back for 9 s, and then called its route unsound for 30 s.
 Any word of a broker now shows that it is not cut off. Our first try counted only probes that came back late. That failed on real processes, since a concentrator that waits to log in sends none.
 With 7,500 homes, the record of that story came 19 s after the fault, and 38 s after it in 0.4.0.
+Once cells also waited for every host in doubt, it came after 31 s, on a busy machine, but with all the homes that had returned. That still misses the target of 30 s.
 
 **What it costs.** Nothing for a frozen broker. The load generator's homes have their own client, and still leave at once.
 
