@@ -476,6 +476,8 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [PG7](PG7-schedules-are-not-among-the-changes.md) | nominations and plans were not among the changes | fixed |
 | [PG8](PG8-a-question-gives-other-times.md) | the page's question gave other times than were used | fixed |
 | [PG9](PG9-too-few-figures.md) | a peak of 1,047.8 kW read 1.0 MW | fixed |
+| [TH4](TH4-the-doubt-passes-the-limit.md) | the doubt in the residual let returning homes pass the limit | fixed |
+| [TH5](TH5-more-ends-and-directions-are-dropped.md) | eleven more schedule files lost their ends, direction or unit | fixed |
 | [R7](R7-large-fleet-is-refused.md) | a fleet within the documented limit was stale | fixed |
 | [U4](U4-local-hours.md) | Events went by UTC's hours and months (also Y8) | fixed |
 | [U6](U6-priority-ignored.md) | Priority was ignored | fixed |

@@ -24,7 +24,8 @@ The record is then an ordinary one. `last_kw` plus the residual is still the rea
 
 ## What it costs
 
-- Under a large doubt the price stands for one interval, even if the wholesale price has moved. It does not if the import is over a target that the last price has not paid for. At first any import over the target ended the doubt, and on real processes a soft target then brought the step back.
+- Under a large doubt the price stands for one interval, even if the wholesale price has moved. It does not if the guessed import would pass a target or a limit whose price has not been paid. Two earlier rules went by the last reading instead. One brought the step back above a soft target, and the other [let new load pass the limit](../bugs/TH4-the-doubt-passes-the-limit.md).
+- New load at the same gate can't be told from the load of homes that return, so within the doubt it passes the ramp limit.
 - Only the number of homes is compared. Two gateways that swap in one interval are not seen.
 - Generators that are left out are not allowed for, since one that is silent may have tripped.
 - The judge can bound what was moved, but not say what it should be.

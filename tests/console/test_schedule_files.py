@@ -71,6 +71,11 @@ def test_a_long_cell_is_refused_before_any_pattern_is_tried(monkeypatch):
         ("Slut", "20:00"),
         ("to (UTC)", "2027-04-{day}T18:00Z"),
         ("Hours", "3"),
+        ("period", "17:00-20:00"),
+        ("period", "PT3H"),
+        ("End time", "20.00"),
+        ("Slut", "20:00 CET"),
+        ("end", "20"),
     ],
 )
 def test_ends_under_another_title_are_refused_by_name(title, cell):
@@ -128,6 +133,9 @@ def test_a_quarter_hour_is_not_stretched_over_the_repeated_hour():
         ("Feed-in (kW)", "300"),
         ("Export (MW)", "3"),
         ("time zone", "UTC"),
+        ("flow", "Export to grid"),
+        ("Energierichtung", "Abgabe"),
+        ("Measure", "Energy (kWh)"),
     ],
 )
 def test_a_column_that_changes_what_the_figures_mean_is_refused_by_name(title, cell):
@@ -178,3 +186,31 @@ def test_five_minutes_that_start_a_second_late_are_a_period(event_site):
         event_site.client(event_site.board()).post("/api/nominations/csv", content=text).json()["periods"]
     )
     assert (period["first_interval"], period["last_interval"]) == (3, 3)
+
+
+def test_ends_that_are_days_later_are_refused_under_another_title():
+    with pytest.raises(BadInput, match="'Koniec' seems to end its period"):
+        read(
+            f"{STARTS};import_kw;Koniec",
+            *(f"2027-04-{day} 00:00;1;2027-04-{day + 5} 00:00" for day in (12, 19)),
+        )
+
+
+def test_periods_that_are_numbered_or_spelt_out_beside_their_starts_do_no_harm():
+    rows = [f"2027-01-13 {n}:00;1;{n + 1};{n}:00-{n + 1}:00;2027-01-13 {n + 1}:00" for n in range(11, 16)]
+    assert (
+        len(read(f"Prices in EUR/MWh, at a connection of 20 MW\n{STARTS};import_kw;period;hour;End", *rows))
+        == 5
+    )
+
+
+@pytest.mark.parametrize("title", ["Unit;MW", "Schedule in kWh", "Fahrplan (MW)"])
+def test_another_unit_above_the_header_is_refused(title):
+    with pytest.raises(BadInput, match="line 1: it says"):
+        read(f"{title}\n{BOTH}", "2027-01-13 17:00;18:00;5")
+
+
+def test_a_last_day_on_which_the_clocks_change_ends_at_midnight():
+    assert spans(f"{STARTS};import_kw", "2027-03-27 00:00;1", "2027-03-28 00:00;1")[-1][1] == at(
+        "03-28 22:00Z"
+    )

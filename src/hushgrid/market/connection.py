@@ -133,12 +133,39 @@ class GridBid(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defa
             (0.0, -unlimited_kw, cap),
         ]
         rows = [(agent, "residual", self.residual_kw, self.residual_kw, 0.0, 0.0)]
-        if doubt := self.doubt:
-            rows.append((agent, "residual", doubt.more_kw, -doubt.less_kw, doubt.price, doubt.price))
         for most_kw, least_kw, price in steps:
             clipped = min(max(price, floor), cap)
             rows.append((agent, "grid", most_kw, least_kw, clipped, clipped))
-        return rows
+        return self._in_doubt(rows, self.doubt, limits) if self.doubt else rows
+
+    def _in_doubt(self, rows: list[Row], doubt: Doubt, limits: Limits) -> list[Row]:
+        """Adds the doubt's step. It takes the import past no target or limit whose price is unpaid."""
+        terms, (floor, cap), agent = self.terms, limits, rows[0][0]
+        premiums = [(terms.target_kw, terms.peak_price), (terms.limit_kw, math.inf)]
+        premiums += [(self.ceiling.import_kw, self.ceiling.premium)] if self.ceiling else []
+        edges = [(kw, min(max(self.wholesale_price + premium, floor), cap)) for kw, premium in premiums]
+        rows = [*rows, (agent, "residual", doubt.more_kw, -doubt.less_kw, doubt.price, doubt.price)]
+        prices, powers_kw = sorted({*(row[4] for row in rows), *(due for _, due in edges)}), []
+        for price in *prices, math.inf:
+            unpaid_kw = [kw for kw, due in edges if price <= due]
+            least_kw = -terms.export_limit_kw if price > floor else -math.inf
+            import_kw = max(self.residual_kw - _power_kw(rows, price), least_kw)
+            powers_kw.append(self.residual_kw - min(import_kw, *unpaid_kw, math.inf))
+        steps = zip(prices, powers_kw, powers_kw[1:], strict=False)
+        base_kw = next(kw for price, kw in zip((*prices, math.inf), powers_kw, strict=True) if price > floor)
+        return [
+            (agent, "residual", base_kw, base_kw, floor, floor),
+            *(
+                (
+                    agent,
+                    "grid",
+                    *((0.0, above - below) if price > floor else (below - above, 0.0)),
+                    price,
+                    price,
+                )
+                for price, below, above in steps
+            ),
+        ]
 
     def _steps(self, from_kw: float, to_kw: float, price: float) -> list[tuple[float, float, float]]:
         """Cuts one stretch of import at the bands' edges. No band keeps the import above the target."""

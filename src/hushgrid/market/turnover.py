@@ -6,7 +6,7 @@ if it is fresh, and has the same homes. Homes that leave, return or hold still d
 - Each home more or fewer moves the last mean home's power between the residual and the fleet.
 - What the meter has gained while devices held is put in the residual, and what it has lost in the fleet.
 - Both are guesses. So within their doubt, the residual is whatever keeps the price nearest to the last one,
-  at which nobody has cause to move.
+  at which few have cause to move. But the guessed import passes no target or limit for that.
 
 The reading is still `last_kw` plus the residual. journal/design/turnover.md has the options.
 """
@@ -14,16 +14,14 @@ The reading is still `last_kw` plus the residual. journal/design/turnover.md has
 from msgspec.structs import replace
 
 from hushgrid.market.bracket import Bracket, bracket_at
-from hushgrid.market.connection import Ceiling, Doubt, GridBid, coarse_kw, ends_kw, refilled, with_grid
+from hushgrid.market.connection import Doubt, GridBid, coarse_kw, ends_kw, refilled, with_grid
 from hushgrid.market.shaping import Shape
-from hushgrid.market.units import Limits, price_tolerance
+from hushgrid.market.units import Limits
 
 _DOUBT_A_HOME_KW = 5.0
 """At least. The homes of one gateway may be quite unlike the mean."""
 _LEAST_DOUBT = 0.25
 """Of the ramp limit, or with none of a tenth of the target. A few homes come and go in every interval."""
-_OVER = 1.02
-"""Times the target or a guard."""
 _WATT_KW = 0.001
 
 
@@ -43,20 +41,10 @@ def for_participants(bid: GridBid, homes: int, is_private: bool) -> GridBid:
     turnover_kw *= turnover_kw > _LEAST_DOUBT * scale_kw
     shift_kw, doubt = joined_kw - max(drift_kw, 0.0), None
     if (less_kw := turnover_kw + abs(drift_kw)) > _WATT_KW:
-        doubt = Doubt(last.price, turnover_kw, 0.0 if _must_fall(bid, last_kw, last.price) else less_kw)
+        doubt = Doubt(last.price, turnover_kw, less_kw)
     elif abs(shift_kw) < _WATT_KW:
         return bid
     return _shifted(replace(bid, shape=replace(shape, last_kw=last_kw), doubt=doubt), shift_kw)
-
-
-def _must_fall(bid: GridBid, last_kw: float, price: float) -> bool:
-    """Returns whether the import is over a target that the last price has not paid for."""
-    own = Ceiling(bid.terms.target_kw, bid.terms.peak_price)
-    return any(
-        last_kw + bid.residual_kw > _OVER * each.import_kw
-        and price + 2 * price_tolerance(price) < bid.wholesale_price + each.premium
-        for each in (own, bid.ceiling or own)
-    )
 
 
 def without_doubt(bid: GridBid, bracket: Bracket, bound_kw: float, limits: Limits) -> tuple[GridBid, Bracket]:

@@ -7,12 +7,16 @@ import math
 import re
 from bisect import bisect_left
 from collections.abc import Iterator
+from contextlib import suppress
+from dataclasses import replace
 from datetime import datetime, timedelta
 from itertools import pairwise
 from typing import NamedTuple
 
 from hushgrid.system.csv_table import CsvTable
+from hushgrid.system.errors import BadInput
 from hushgrid.system.timestamps import bare_time, clock_in, next_at, times_of
+from hushgrid.system.unit_names import words_of
 
 _HOUR = timedelta(hours=1)
 _DAY_S = 86_400
@@ -21,6 +25,24 @@ _EARLY_S = 60
 _OF_LENGTHS = re.compile(
     r"dura[tcz]|dauer|durée|duur|length|resolution|minutes|minuten|hours|stunden", re.IGNORECASE
 )
+_OF_ENDS = {
+    "end",
+    "ends",
+    "ending",
+    "to",
+    "until",
+    "till",
+    "stop",
+    "bis",
+    "ende",
+    "fin",
+    "hasta",
+    "tot",
+    "slut",
+}
+_RANGE = re.compile(r"(\d\d?[:.]\d\d) ?(?:[-\u2013]|to|bis) ?(\d\d?[:.]\d\d)\D{0,20}")
+_UNREAD_S = -_DAY_S
+"""The length of a period whose end is given, but not understood."""
 _LENGTH = re.compile(r"(?:PT)?(\d{1,6}(?:[.,]\d{1,6})?) ?[a-z]{0,8}", re.IGNORECASE)
 
 
@@ -61,21 +83,46 @@ def unread_lengths(table: CsvTable, starts: list[float]) -> Iterator[tuple[str, 
     ordered = sorted({start for start in starts if not math.isnan(start)})
     gaps_s = {start: after - start for start, after in pairwise(ordered)}
     clocks = [*map(clock_in, table.cells["starts_at"])]
-    for title, cells in table.other_columns:
-        if _OF_LENGTHS.search(title[:100]):
-            yield title, [_lengths_s(cell.strip()) for cell in cells]
+    for title, given in table.other_columns:
+        cells = [cell.strip()[:100] for cell in given]
+        if _OF_LENGTHS.search(title[:100]) or all(cell.startswith("PT") for cell in cells):
+            yield title, [*map(_lengths_s, cells)]
             continue
-        lengths_s = [
-            None if start is None or end is None else (end - start).total_seconds() % _DAY_S
-            for start, end in zip(clocks, (clock_in(cell.strip()) for cell in cells), strict=True)
-        ]
+        lengths_s = _as_ends_s(table, title, cells) or [*map(_until_s, clocks, cells)]
         fitting = sum(
             0 < (each or 0) <= gaps_s.get(at, 0) for at, each in zip(starts, lengths_s, strict=True)
         )
-        is_of_numbers = all(re.fullmatch(r"\s*\d*\.\d\d\s*", cell) for cell in cells)
-        if 2 * fitting > len(gaps_s) and not (is_of_numbers and ":" in table.cells["starts_at"][0]):
+        is_of_numbers = all(re.fullmatch(r"\d*\.\d\d", cell) for cell in cells)
+        could_be_ends = 2 * fitting > len(gaps_s) and not (
+            is_of_numbers and ":" in table.cells["starts_at"][0]
+        )
+        says_so = bool(_OF_ENDS & {*words_of(title[:100])}) and all(cell[:1].isdigit() for cell in cells)
+        if could_be_ends or says_so or any(map(_RANGE.fullmatch, cells)):
             shifts_s = {0} if _keeps_its_clock(starts, clocks) else {-3600, 0, 3600}
-            yield title, [{(each + by) % _DAY_S for by in shifts_s} if each else set() for each in lengths_s]
+            unread = {float(_UNREAD_S)} if says_so else set()
+            yield title, [{each + by for by in shifts_s} if each else unread for each in lengths_s]
+
+
+def _as_ends_s(table: CsvTable, title: str, cells: list[str]) -> list[float | None]:
+    """Returns the periods' lengths with those cells as `ends_at`. It is empty unless they can be read so."""
+    if cells and clock_in(cells[0]) is not None and bare_time(cells[0]) is None:
+        places = table.header.places | {"ends_at": table.header.titles.index(title)}
+        header = replace(table.header, places=places)
+        with suppress(BadInput):
+            found = periods(replace(table, header=header, cells=table.cells | {"ends_at": cells}))
+            return [None if end is None or math.isnan(end) else end - start for start, end in found]
+    return []
+
+
+def _until_s(start: timedelta | None, cell: str) -> float | None:
+    """Returns how long it is by the clock until a cell's time, or until the end of its range of times."""
+    if found := _RANGE.fullmatch(cell):
+        if bare_time(found[1]) != start:
+            return _UNREAD_S
+        cell = found[2]
+    end = clock_in(cell)
+    end = bare_time(cell.split(" ")[0]) if end is None else end
+    return None if start is None or end is None else (end - start).total_seconds() % _DAY_S
 
 
 def is_among(length_s: float, lengths_s: set[float]) -> bool:
@@ -109,7 +156,8 @@ def _ends_column(table: CsvTable, starts: list[datetime]) -> list[datetime | Non
 def _of_blocks(starts: list[datetime]) -> list[datetime | None]:
     """Returns the ends of blocks that start at even steps of over an hour by the clock, when that changes."""
     steps = {after - start for start, after in pairwise(sorted(starts))}
-    offsets = {start.replace(fold=fold).utcoffset() for start in starts for fold in (0, 1)}
+    edges = [*starts, *(max(starts) + step for step in steps)]
+    offsets = {edge.replace(fold=fold).utcoffset() for edge in edges for fold in (0, 1)}
     are_blocks = len(steps) == 1 and min(steps) > _HOUR and len(offsets) > 1
     return [start + min(steps) if are_blocks else None for start in starts]
 

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from contextlib import suppress
 
 from hushgrid.system.csv_table import CsvTable
+from hushgrid.system.errors import BadInput
 from hushgrid.system.unit_names import factor_to_mwh, names_hundredths, words_of
 
 _PER_ENERGY = re.compile(r"\D*(/|\bper\b|\bpro\b)\s*([kmg]?wh|[mg]j|therm|mmbtu)\D*", re.IGNORECASE)
@@ -19,6 +20,10 @@ _OF_ANY_POWER = re.compile(
 _KILOWATTS = re.compile(r"[(\[]?(k(ilo)? ?(wp?|watts?)|kwt|kwh/h)[)\]]?", re.IGNORECASE)
 _CURRENCY = re.compile(r"currency|währung|valuta|waluta|devise|moneda|moeda", re.IGNORECASE)
 _UNIT = re.compile(r"(?<!m)unit|einheit|unidad|eenheid|enhe[td]|uom|yksikk|jednost", re.IGNORECASE)
+_WITH_A_NAME = re.compile(r"[^\W\d]+ (?:in |[(\[])(\w{1,3})[)\]]?")
+"""Such as `Energy (kWh)`."""
+_SAID_ABOVE = re.compile(r"(?i:\b(?:in|units?|einheit)\W{1,3}|[(\[])([MG]Wh?|kWh)\b(?!/)")
+"""In a title above the header, such as `Unit: MW`."""
 _LONGEST = 100
 
 
@@ -48,7 +53,11 @@ def refuse_other_powers(table: CsvTable, *, has_flats: bool = True) -> None:
 
     In a file that `has_flats`, a column of units may have their names, so only known units count there.
     """
-    for title, cells in _unclaimed(table):
+    for number, line in enumerate(table.every_line[: table.header.line - 1], 1):
+        if found := _SAID_ABOVE.search(line[:1000]):
+            raise BadInput(f"{table.path} line {number}: it says {found[1]}, but powers must be in kW")
+    for title, given in _unclaimed(table):
+        cells = [found[1] if (found := _WITH_A_NAME.fullmatch(cell)) else cell for cell in given]
         kinds = set(filter(None, cells))
         is_of_units = _UNIT.search(title) or title.strip().casefold() in ("", "in")
         are_powers = all(_OF_POWER.fullmatch(kind) or _OF_ANY_POWER.fullmatch(kind) for kind in kinds)

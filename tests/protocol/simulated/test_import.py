@@ -55,6 +55,26 @@ def test_homes_that_return_move_nobody_else_above_a_soft_target():
     assert town.import_kw[1:] == pytest.approx([280] * 8, abs=PRICES_TOLERANCE_KW)
 
 
+def returning_with_cars(terms: Terms, worth: float) -> Town:
+    def rows(home, at):
+        return [("base", 2, 2, 0, 0), *[("car", 5, 0, worth - 10, worth)] * (home < 10 and at >= 5)]
+
+    return Town([100] * 7, [100] * 7, 10, terms, rows_of=rows, away={2: ([0, 1], 3)}).play()
+
+
+@pytest.mark.parametrize("worth", [200, 450])
+@pytest.mark.parametrize("terms", [Terms(200.0, 200.0), Terms(200.0, 900.0, peak_price=400.0)])
+def test_new_load_of_homes_that_return_passes_no_limit_or_target(terms, worth):
+    assert max(returning_with_cars(terms, worth).import_kw) <= 1.03 * 200
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="new load is taken for that of homes that return"
+)
+def test_new_load_of_homes_that_return_keeps_to_the_ramp_limit():
+    assert max(returning_with_cars(TERMS, 200).moves_kw()) <= 1.02 * 10
+
+
 def test_a_cap_that_begins_as_homes_leave_is_not_put_off():
     town = Town([100] * 5, [100] * 5, 10, away={3: ([3, 4], 2)})
     order(town.play(3).cluster, terms={"target_kw": 240.0})
@@ -69,7 +89,8 @@ def test_homes_that_return_as_others_leave_move_nobody_else():
 
 def test_the_target_is_kept_while_homes_leave_and_return_with_no_ramp_limit():
     town = Town([40] * 9, [100] * 9, 0, replace(TERMS, target_kw=300.0), away={4: ([3, 4], 2)}).play()
-    assert town.import_kw[1:] == pytest.approx([300] * 8, abs=0.5)
+    assert 285 < town.import_kw[6] < 300.5  # those that return draw more than the mean, which is guessed
+    assert town.import_kw[1:6] + town.import_kw[7:] == pytest.approx([300] * 7, abs=0.5)
     assert read_kw(town) == pytest.approx(town.import_kw[:-1], abs=0.01)
 
 

@@ -16,11 +16,11 @@ from hushgrid.system.unit_names import words_of
 _NAME = Path("The file")
 _OUTWARDS = re.compile(
     r"\b(e[xk]sport|export|feed ?in|einspeis|inje[ck]|terug ?lever"
-    r"|immission|vienti|sell|sale|verkauf|out\b|outflow)"
+    r"|abgabe|to (the )?grid|immission|vienti|sell|sale|verkauf|out\b|outflow)"
 )
 """Words for power that goes out to the grid."""
 _INWARDS = re.compile(r"import|in\b|bezug|buy|purchase|kauf|consum|offtake|afname")
-_OF_DIRECTIONS = re.compile(r"\b(direction|richtung|richting|sens)\b")
+_OF_DIRECTIONS = re.compile(r"direction|richtung|richting|\bsens\b")
 
 
 class Row(NamedTuple):
@@ -88,7 +88,7 @@ def _refuse_unread_exports(table: CsvTable, imports_kw: list[float]) -> None:
             table.refuse(has_figures.index(True), f"name the column {title!r} export_kw, or delete it")
         for row, cell in enumerate(cell.strip().casefold() for cell in cells):
             is_unknown = _OF_DIRECTIONS.search(words) and cell and not _INWARDS.match(cell)
-            if imports_kw[row] > 0 and (is_unknown or (_OUTWARDS.match(cell) and len(cell.split()) <= 2)):
+            if imports_kw[row] > 0 and (is_unknown or _OUTWARDS.match(cell)):
                 table.refuse(row, f"{title} is {cell[:40]!r}: give an export as a negative import_kw")
 
 

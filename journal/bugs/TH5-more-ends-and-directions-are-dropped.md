@@ -1,0 +1,15 @@
+# Eleven more schedule files lost their ends, direction or unit
+
+Status: fixed
+
+**Found by** an independent test of the fixes to SC10, RP2 and RP3.
+
+**How it showed.** A column `period` with `17:00-20:00`, `end` with `20`, ends that were days later, `Export to grid`, `Energy (kWh)` and a line `Unit;MW` above the header all got status 200.
+
+**Cause.** An unread column counted only if its cells were single times of day, or bare words.
+
+**Fix.** An unread column is also tried as `ends_at`, and as ranges or lengths. One whose title says that it has ends must be shown to agree. Units are found after a name, and above the header.
+
+**Test.** `tests/console/test_schedule_files.py`, `test_ends_under_another_title_are_refused_by_name` and those at its end.
+
+**Cost.** Nothing.
