@@ -46,6 +46,17 @@ def test_a_car_gets_what_its_phase_has_left_on_however_many_phases(chargers, car
     assert home.seen[-1] == pytest.approx(25 - margin_amps, abs=0.2) and last.error_kw < 0.1
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="currents can't tell its second phase from the house"
+)
+def test_a_car_that_is_on_two_phases_as_the_agent_starts_gets_what_its_phase_has_left():
+    home = PhasedHome(
+        [5, 0, 0], {"car": range(2)}, PHASE_AMPS, car=strong_charger(3, does=lambda kw: kw * 2 / 3)
+    )
+    home.run(CHEAP, 18)
+    assert home.seen[-1] == pytest.approx(25, abs=0.2)
+
+
 @pytest.mark.parametrize(("readings", "car_amps"), [((), 25 - 15 / 0.9), (PHASE_AMPS, 20)])
 def test_a_meter_with_no_phases_is_taken_to_be_all_on_the_cars(readings, car_amps):
     home = PhasedHome([5, 5, 5], {"car": [0]}, readings, car=strong_charger(1))
