@@ -478,6 +478,8 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [PG9](PG9-too-few-figures.md) | a peak of 1,047.8 kW read 1.0 MW | fixed |
 | [TH4](TH4-the-doubt-passes-the-limit.md) | the doubt in the residual let returning homes pass the limit | fixed |
 | [TH5](TH5-more-ends-and-directions-are-dropped.md) | eleven more schedule files lost their ends, direction or unit | fixed |
+| [TH3](TH3-a-stale-interval-is-metered-by-its-last-minute.md) | a stale interval was metered by its last minute | fixed |
+| [TH7](TH7-a-flapping-gateway-freezes-the-price.md) | a gateway that came and went froze the price | fixed |
 | [R7](R7-large-fleet-is-refused.md) | a fleet within the documented limit was stale | fixed |
 | [U4](U4-local-hours.md) | Events went by UTC's hours and months (also Y8) | fixed |
 | [U6](U6-priority-ignored.md) | Priority was ignored | fixed |

@@ -59,7 +59,7 @@ Down, the share is fitted to the last hour's steps, and taken at 0.7 of that, si
 | spring, before | 5.9% | 6.0% | 48% | 3.2% |
 | spring, now | 2.9% | 5.7% | 44% | 4.3% |
 
-So it is over half as often in spring, and further under. The hope that an adaptive gain would bring it nearer to the limit was wrong.
+So it is over half as often in spring, and further under. With the manual's 7,500 homes, the intervals within 2% fell from 82 to 77% in winter, and from 21 to 13% in spring. The hope that an adaptive gain would bring it nearer to the limit was wrong.
 
 ## Privacy
 

@@ -87,6 +87,8 @@ class LastSchedule(msgspec.Struct, frozen=True):
     net_kw: float
     homes: int
     homes_kw: float
+    earlier_homes: tuple[int, ...] = ()
+    """How many the two fresh records before it had, the newer first."""
 
 
 class Ceiling(msgspec.Struct, frozen=True):

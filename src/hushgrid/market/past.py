@@ -22,6 +22,8 @@ class Past(NamedTuple):
         earlier = [*self.reliefs[1 - RECORDS :]]
         if earlier and schedule is None:
             earlier[-1] = tuple(replace(each, step_kw=None) for each in earlier[-1])
+        if schedule and (last := self.schedule):
+            schedule = replace(schedule, earlier_homes=(last.homes, *last.earlier_homes[:1]))
         return self._replace(schedule=schedule or self.schedule, reliefs=(*earlier, reliefs))
 
     def before_the_last(self, relief: Relief) -> list[Relief]:

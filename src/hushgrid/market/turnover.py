@@ -11,6 +11,8 @@ if it is fresh, and has the same homes. Homes that leave, return or hold still d
 The reading is still `last_kw` plus the residual. journal/design/turnover.md has the options.
 """
 
+from itertools import pairwise
+
 from msgspec.structs import replace
 
 from hushgrid.market.bracket import Bracket, bracket_at
@@ -22,6 +24,8 @@ _DOUBT_A_HOME_KW = 5.0
 """At least. The homes of one gateway may be quite unlike the mean."""
 _LEAST_DOUBT = 0.25
 """Of the ramp limit, or with none of a tenth of the target. A few homes come and go in every interval."""
+_MOST_IN_A_ROW = 2
+"""Homes that come and go at every gate must not hold the price for good."""
 _WATT_KW = 0.001
 
 
@@ -36,9 +40,11 @@ def for_participants(bid: GridBid, homes: int, is_private: bool) -> GridBid:
     joined_kw, drift_kw = shown((homes - last.homes) * home_kw), shown(last_kw - last.net_kw)
     if bid.meter_stale:  # no reading ties the residual to those homes
         return replace(bid, shape=replace(shape, last_kw=last_kw + joined_kw))
-    turnover_kw = abs(homes - last.homes) * max(abs(home_kw), _DOUBT_A_HOME_KW)
     scale_kw = shape.ramp.ramp_kw if shape.ramp else bid.terms.target_kw / 10
-    turnover_kw *= turnover_kw > _LEAST_DOUBT * scale_kw
+    counts, each_kw = (homes, last.homes, *last.earlier_homes), max(abs(home_kw), _DOUBT_A_HOME_KW)
+    turnovers_kw = [abs(one - other) * each_kw for one, other in pairwise(counts)]
+    are_large = [kw > _LEAST_DOUBT * scale_kw for kw in turnovers_kw]
+    turnover_kw = turnovers_kw[0] if are_large[0] and sum(are_large) <= _MOST_IN_A_ROW else 0.0
     shift_kw, doubt = joined_kw - max(drift_kw, 0.0), None
     if (less_kw := turnover_kw + abs(drift_kw)) > _WATT_KW:
         doubt = Doubt(last.price, turnover_kw, less_kw)

@@ -102,7 +102,10 @@ class Operator:
         ledger, interval = self._cluster.ledger, self._cluster.interval
         recorded = ledger.records[-1].controls if ledger.records else None
         posted = Posted.from_bytes(ledger.notices.get("grid", b""))
-        ledger.notices["grid"] = posted.with_order(order, recorded).to_bytes()
+        try:
+            ledger.notices["grid"] = posted.with_order(order, recorded).to_bytes()
+        except OverflowError:
+            return  # a console refuses it too
         self.given.append(Given(order, interval, interval + bool(self._cluster.network.now)))
 
 

@@ -55,6 +55,12 @@ def test_homes_that_return_move_nobody_else_above_a_soft_target():
     assert town.import_kw[1:] == pytest.approx([280] * 8, abs=PRICES_TOLERANCE_KW)
 
 
+def test_a_host_that_misses_every_other_interval_does_not_hold_the_price():
+    town = Town([100] * 3 + [130] * 8, [100] * 11, away={at: ([3], 1) for at in range(3, 11, 2)}).play()
+    assert [record.homes for record in town.records[3:]] == [45, 50] * 4
+    assert town.records[-1].price == pytest.approx(130, rel=0.01)
+
+
 def returning_with_cars(terms: Terms, worth: float) -> Town:
     def rows(home, at):
         return [("base", 2, 2, 0, 0), *[("car", 5, 0, worth - 10, worth)] * (home < 10 and at >= 5)]
@@ -182,3 +188,17 @@ def test_a_relief_that_is_ended_in_the_interval_before_its_start_moves_no_home()
     order(town.cluster, relief=ReliefCall(7, 5, 4, 12, 37.0))
     order(town.play(4).cluster, end_relief=4)
     assert town.play().load_kw == pytest.approx([40] * 6)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="small loads are spent after the first step")
+def test_a_relief_is_as_quick_where_one_home_has_a_car_and_the_others_small_loads():
+    def rows(home, at):
+        return (
+            [("load", 20 if home == BEHIND.start else 2, 0, 200, 240)]
+            if home in BEHIND
+            else usual_rows(home, at)
+        )
+
+    town = Town([100] * 8, [100] * 8, 0, rows_of=rows)
+    order(town.cluster, relief=ReliefCall(7, 5, 3, 8, 8.0))
+    assert town.play().load_kw[6] <= 1.02 * 8
