@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `tests/authority/test_pending_join.py`: `test_a_new_box_that_the_board_has_forgotten_takes_no_record_for_a_confirmation`.
 
 **Cost.** A box that never bids stays pending, and asks the service twice a day at most.
+
+On a starved machine, a test of this showed that a box which had been pending for long kept its invitation until its next doubled wait was over. It now looks for its confirmation in every period.

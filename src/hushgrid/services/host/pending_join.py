@@ -8,6 +8,7 @@ its invitation, and shows it again now and then. A board that has forgotten the 
 import asyncio
 import logging
 import random
+import time
 from pathlib import Path
 
 from cryptography import x509
@@ -39,10 +40,14 @@ log = logging.getLogger(__name__)
 async def until_confirmed(config: HostConfig, membership: FileMembership) -> None:
     """Ends once it is confirmed. If the home is enrolled anew, it stops the node, to be started again."""
     path = config.keys / INVITATION_FILE
-    wait_s = _FIRST_WAIT_PERIODS * (config.timetable.period_s or NOMINAL_PERIOD_S)
+    period_s = config.timetable.period_s or NOMINAL_PERIOD_S
+    wait_s = _FIRST_WAIT_PERIODS * period_s
     while path.exists() and not membership.must_stop:
-        await asyncio.sleep(random.uniform(0.5, 1) * wait_s)
+        ask_at = time.monotonic() + random.uniform(0.5, 1) * wait_s
         wait_s = min(2 * wait_s, _LONGEST_WAIT_S)
+        await asyncio.sleep(period_s)
+        while not membership.was_counted and (left_s := ask_at - time.monotonic()) > 0:
+            await asyncio.sleep(min(left_s, period_s))
         try:
             if membership.was_counted:
                 path.unlink()
