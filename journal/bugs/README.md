@@ -705,6 +705,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [TG2](TG2-one-home-of-a-young-cell-made-the-market-stale.md) | one home of a young cell made the market stale | fixed |
 | [TG3](TG3-a-broker-that-kept-restarting-stopped-the-market.md) | a broker that kept restarting stopped the market | fixed |
 | [TG4](TG4-a-generator-that-missed-the-last-record-got-no-wait.md) | a generator that missed the last record got no wait | fixed |
+| [TG5](TG5-a-stale-interval-let-the-next-drop-a-cell.md) | a stale interval of another cause let the next one drop a cell | fixed |
 | [CO5](CO5-a-concentrator-cut-in-a-pass-keeps-its-cells.md) | a concentrator that lost its brokers in a pass kept its cells | fixed |
 | [CO7](CO7-a-cell-that-cannot-send-proofs-never-moves.md) | a cell whose proofs could not reach the auditor never moved | fixed |
 | [CO9](CO9-a-cell-never-gets-the-record.md) | a cell that was cut off after its total never got the record | fixed |

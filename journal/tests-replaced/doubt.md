@@ -10,7 +10,7 @@ fleet of 30, and so contradicted the tests of a home that stalls. Participation 
 | `lies/test_any_message.py` | It runs with waits of 1.5 s. `MOST_S` is 5.7 s, and was 5.5, since a late answer restarts a dead neighbour's silence | Everything else. A new test has a home dawdle under the default waits |
 | `test_cells_that_had_their_totals_before_it_struck…`, now `test_a_crowd_is_waited_for_in_one_pass_only…` | *Weaker.* A cell that the outage reaches later has its own wait, since another cell's is no evidence about its homes | The first cell does not wait twice |
 | The stalls in `test_a_host_that_spoils_a_total…` and its expected failure, `test_a_total_that_comes_just_as…`, `test_a_host_whose_reply_comes_too_late…`, and `attack/mishaps.py` | They last one wait longer, since the old ones no longer get a host left out | The same checks, on the same path. The old stall of 7.8 s is now a case of `…is_never_left_out` |
-| `test_a_cell_that_never_gives_its_total…`, `test_nor_does_it_give_a_surplus…`, `test_a_cell_that_stays_cut_off_is_left_out`, `test_one_that_lets_a_members_false_proof_through…` | They pinned a fresh price without a cell of healthy homes | The record is stale: `test_one_that_never_gives_its_total…`, `test_a_cell_whose_hosts_answer_and_never_hear…`, and the last test itself |
+| `test_a_cell_that_never_gives_its_total…`, `test_nor_does_it_give_a_surplus…`, `test_a_cell_that_stays_cut_off_is_left_out`, `test_one_that_lets_a_members_false_proof_through…`, `test_nor_if_they_have_yet_to_reach…` | They pinned a fresh price without a cell of healthy homes | The record is stale: `test_one_that_never_gives_its_total…`, `test_a_cell_whose_hosts_answer_and_never_hear…`, and the last two tests themselves |
 | `test_a_home_that_a_stall_has_left_out…`, `test_a_host_with_a_generator_that_always_stalls_has_its_grace_once…`, `test_a_new_leader_moves_the_cells…`, `test_and_if_the_next_gate_cuts…` | They pinned a healthy host being left out, or a stale record | Each now asks for more. The last has a new case that is still stale |
 | `test_if_the_masks_of_an_absent_home_are_left_on…` | The cell now has time for a new plan, which needs no keys | The equation fails, as the log shows, and the price is the true one |
 | `test_closing.py`: near misses, and hosts that an outage took | Those rules are gone | `test_hosts_that_keep_answering_late…`, `test_a_short_stall_wins…` and `test_one_host_that_keeps_coming_back…` in `test_doubt.py` |

@@ -261,7 +261,7 @@ def test_nor_if_they_have_yet_to_reach_their_new_concentrator():
 
     cluster = cluster_of(2, wrap=altering(lose_hellos))
     assert not_acted(cluster, 0.5, 60.0) == []
-    assert len(cluster.ledger.records[1].left_out)
+    assert cluster.ledger.records[1].reason == "deadline"
 
 
 def test_nor_if_only_their_new_concentrator_can_say_so():

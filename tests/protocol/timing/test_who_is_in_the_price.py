@@ -19,6 +19,7 @@ from tests.protocol.simulated.support import leader_of
 from tests.protocol.street import (
     A_HOME,
     ALL_IN,
+    AUDITOR,
     GENERATORS,
     HOMES,
     LEADER,
@@ -157,15 +158,26 @@ def test_the_generators_brokers_may_be_away_for_most_of_the_deadline_or_all(away
     assert audit(street.cluster) == []
 
 
-def test_only_an_outage_that_has_cost_an_interval_lets_the_next_go_on_without_a_cell(monkeypatch):
+def without_the_second_cells_brokers(monkeypatch, from_at: float, until: float, intervals: int) -> Street:
     def route_to(process, cell):
-        is_away = cell == 2 and GATE_S - 3 < process.true_now() < GATE_S + 147
+        is_away = cell == 2 and from_at < process.true_now() < until
         return Route(-np.inf, DIRECT.way_back_s, is_cut=True) if is_away else DIRECT
 
     monkeypatch.setattr(Process, "route_to", route_to)
-    street = town("cells", deadline_s=59.0, intervals=4)
-    play_until(street.cluster, GATE_S - 3)
-    cut_off(street, SECOND_CELL, 150.0)
+    street = town("cells", deadline_s=59.0, intervals=intervals)
+    street.cluster.network.after(from_at, lambda: cut_off(street, SECOND_CELL, until - from_at))
+    return street
+
+
+def test_an_interval_that_the_auditor_has_cost_is_no_reason_to_go_on_without_a_cell(monkeypatch):
+    street = without_the_second_cells_brokers(monkeypatch, GATE_S + 59.8, GATE_S + 80, intervals=2)
+    street.alter(AUDITOR, m.Seals, lambda said: said if street.cluster.interval else None)
+    assert street.outcomes[0][0] != "fresh"
+    assert_true(street)
+
+
+def test_only_an_outage_that_has_cost_an_interval_lets_the_next_go_on_without_a_cell(monkeypatch):
+    street = without_the_second_cells_brokers(monkeypatch, GATE_S - 3, GATE_S + 147, intervals=4)
     assert street.outcomes[0][0] == "deadline"
     assert street.outcomes[1:] == [("fresh", SECOND_CELL)] * 2 + [ALL_IN]
 

@@ -167,28 +167,29 @@ class Absences:
             self._note_an_answer(host, row)
             self._rows[host] = _Row(self._listened_s)
 
-    def hear_that_it_is_back(self, number: int, running_s: float, gate_age_s: float) -> None:
+    def hear_that_it_is_back(self, number: int, running_s: float, gate_age_s: float) -> bool:
         """Takes a hello, or the answer to a record, from the host with that number in the whole fleet.
 
         A home that has started since the gate has not stayed up, and is owed no wait. If the gate has yet to
-        close, its age is negative.
+        close, its age is negative. Returns whether the host's silence begins again.
         """
         if (host := self._own(number)) is None:
-            return
+            return False
         row, now_s = self._rows.get(host), self._listened_s
         if host in self._misses and running_s < self._now() - self._misses[host].last_at:
             del self._misses[host]
         if row:
+            row.was_heard = True
             row.has_crashed |= running_s < now_s - row.since_s
         if running_s < gate_age_s and not self._has_a_generator(host):
             row = self._rows.setdefault(host, _Row(now_s))
-            row.is_down = row.has_crashed = row.has_restarted = True
+            row.is_down = row.was_heard = row.has_crashed = row.has_restarted = True
         elif row and not row.has_restarted and host not in self._begun_again:
             self._begun_again.add(host)
             self._note_an_answer(host, row)
             row.since_s, row.is_down = min(now_s, row.ready_at_s), False
-        if row:
-            row.was_heard = True
+            return True
+        return False
 
     def note_gone(self, number: int) -> None:
         """Its link has closed, so its silence begins now, and not when it is next asked."""

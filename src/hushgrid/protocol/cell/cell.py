@@ -346,7 +346,9 @@ class Cell:
         orders = self.delivery.orders
         running = self._running(orders)
         gate_age_s = self.delivery.time() - running.gate_closed_at if running else -math.inf
-        self._attendance.absences.hear_that_it_is_back(host, running_s, gate_age_s)
+        begins_again = self._attendance.absences.hear_that_it_is_back(host, running_s, gate_age_s)
+        if begins_again and self._summing and self._summing.current:
+            self._summing.current.note_back(self._summing.fleet.own_host.get(host, -1))
 
     def _keep_its_copy(self, host: int, said: m.Acted) -> None:
         cell = self._fleets[-1]

@@ -389,6 +389,10 @@ class CellPass:
         self._gone.setdefault(host, complaint)
         self._awaited.discard(host)
 
+    def note_back(self, host: int) -> None:
+        """A host that has been away may only now learn of the pass, and needs its time to bid."""
+        self._debtors.start_again(host)
+
     def hear(self, host: int, message: m.HandIn | m.Refusal | m.Echo) -> None:
         if isinstance(message, m.Echo):
             self._echoed.add(host)

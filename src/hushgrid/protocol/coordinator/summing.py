@@ -102,7 +102,8 @@ class Summing:
             self._note(reason := self._objection())
             is_about_a_few = reason in ("deadline", "no_certificate") and not awaits_the_rest
             settled = [cell for cell in self._summed if is_about_a_few and self._standing(cell) == "whole"]
-            self._cells.pass_on_the_unheard(self._summed.keys() - self.totals.keys())
+            if reason:
+                self._cells.pass_on_the_unheard(self._summed.keys() - self.totals.keys())
             yield from sleep(self._context, timeouts.SUM_AGAIN_AFTER_S)
             if self._cells.replies(m.Summed).keys() <= self._summed.keys():  # a new answer is judged first
                 self._ask(announce, settled)
@@ -220,7 +221,6 @@ class Summing:
 
     def _take(self, summed: dict[int, m.Summed]) -> None:
         cells = self._cells
-        cells.outages.note_answers(summed)
         self._in_an_outage = cells.outages.cells(cells.states, cells.runners) & cells.asked.keys()
         self._summed, self._unproved = summed, set()
         self.totals = {
