@@ -42,9 +42,13 @@ backoff makes that 12.9 s. But that for every dead home would be needless. So th
 - **That a doubted host which had been sent two echoes was silent.** The second can follow the first within one review. A root that waited for a dead child then seemed to answer late,
   which doubled every wait.
 - **That `not_prepared` proves a restart.** A whole cell could say that if its hosts had dropped an old server's seeds. Only a hello proves it now.
+- **Five more,** which an independent test found on real processes within half an hour: TG1 to TG5 in [the bugs](../bugs/README.md). Most were in what the cell or the leader remembers between intervals.
 - **That a root which is absent and returns echoes has lost only its last calls.** One that never bids does that too, and got its whole time for work twice.
 
 ## What it costs
+
+`field --swarm --homes 50000 --intervals 10` ran three times in turn with 95b2a6c3, on a draft of b121a77c. The median interval took 14.3, 14.3 and 15.2 s, against 5.1, 5.0 and 5.8.
+The slowest took 22 to 23 s, against 6.4 to 8.4. `check` was clean in all six runs. The standard faults spread their crashes over the clearing, so a longer one has fewer before the bids.
 
 On 8 full cores, 14,000 emulated homes took part 41,012 times of 41,012, against 41,006 at 95b2a6c3. A pass took 47 s, against 24. That is one run of each, on a shared machine.
 

@@ -217,3 +217,8 @@ def test_a_home_with_only_generators_beside_it_is_hidden_by_other_homes():
     assert outcomes(cluster) == [("fresh", set())]
     assert roles and all(sum(other < 40 for other in [*role.out, *role.into]) >= 2 for role in roles)
     assert not cover_in(setup.fleet).hides(home, 40)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a total may be one home's anyway")
+def test_a_generator_is_no_cover_even_where_one_home_is_enough_for_a_price():
+    assert not cover_in(Street(homes=2, fleet={"min_homes": 1}).fleet).hides(GENERATORS, 0)
