@@ -17,6 +17,7 @@ They also list some faults that have no file here.
 | [P11](P11-second-set.md) | an altered operator reads a home from a second set, again and again | partly fixed |
 | [KN85](KN85-a-relief-stays-under-its-limit.md) | a relief holds its substation further under its limit than it must | open |
 | [SC23](SC23-a-relief-ended-at-the-last-moment.md) | a relief that is ended just before its start still runs for one interval | open |
+| [TH6](TH6-a-relief-is-slow-with-few-large-loads.md) | a relief is slow where a few homes have cars and the rest small loads | open |
 | [P13](P13-alternate-intervals.md) | an altered operator reads a home by leaving it out of alternate intervals | open |
 | [P14](P14-kept-from-setpoints.md) | a home that is kept from its setpoints stands out | open |
 | [B9](B9-operator-and-auditor.md) | the operator and the auditor together can read any home | open |
