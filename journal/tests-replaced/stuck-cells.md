@@ -1,6 +1,6 @@
 # Tests that pinned a cell which stayed, and the judge's view of a misbehaving home
 
-A second reader has yet to check these.
+A second reader, who had not written the change, checked the last row. It excuses only a stale record that an honest home in the same place would cause too, and no price. The other rows ask for more than before.
 
 | test | the promise | what guards it now |
 |---|---|---|

@@ -221,4 +221,4 @@ def test_a_home_with_only_generators_beside_it_is_hidden_by_other_homes():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="such a total may be one home's anyway")
 def test_a_generator_is_no_cover_even_where_one_home_is_enough_for_a_price():
-    assert not cover_in(Street(homes=2, fleet={"min_homes": 1}).fleet).hides(GENERATORS, 0)
+    assert not cover_in(Street(homes=2, fleet={"min_homes": 1, "min_share": 0.4}).fleet).hides(2, 0)
