@@ -1,6 +1,6 @@
 # K11: prices in cents per kWh, with no unit, passed as per MWh
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a review of the project's own documents.
 
@@ -18,3 +18,5 @@ and each of those markets would clear at its config's price.
 **Cost.** A feed per MWh that names no unit is refused on a day when no price reaches 32. The changelog has that step.
 
 **Test.** `test_so_do_prices_that_could_be_in_cents` and `test_cents_per_kwh_with_no_unit_are_not_taken_for_a_tenth`. `test_nor_are_they_on_a_day_of_high_prices` is expected to fail.
+
+**Since then** a post without a unit is refused, and that expected failure is gone.

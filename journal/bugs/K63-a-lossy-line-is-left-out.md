@@ -1,6 +1,6 @@
 # K63: a healthy host on a lossy line was left out again and again
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a review of the tests that had been eased since 2374d0c. It is [S26](S26-lossy-links.md) again.
 
@@ -24,3 +24,5 @@ Giving a lone home 1.5 s for each debt broke five such limits. Giving it that on
 Seed 94200003 with `--grid` still fails. There a new leader has about 4 s left, so a debt gets 1 s, and a tenth of the messages are lost. Waiting longer risks the interval.
 
 **Test.** `tests/protocol/timing/test_lossy_lines.py`. The first stall of 3 s is expected to fail, and so is the late leader of `test_no_time_to_spare.py`.
+
+**Since then** [the rule of doubt](../design/doubt.md) gives a home that was left out 4 s, and then 14 s, so none is left out again and again. In a cell of 1,000 homes or more, one home's first stall of over 1.5 s still costs it that interval, which is a known issue.

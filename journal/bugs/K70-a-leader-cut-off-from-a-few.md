@@ -1,6 +1,6 @@
 # K70: hosts were left out while brokers were apart, and a leader that was cut off from a few kept the lead
 
-Status: partly fixed
+Status: fixed
 
 **Found by** a review of the runbook, which admitted both.
 
@@ -18,3 +18,5 @@ twice the reach for five minutes, so two with different gaps don't take turns.
 **Left.** While a generator is down, [a small gap moves nothing](N1052-the-lead-left-a-generator.md).
 
 **Test.** `test_one_host_is_reason_enough`.
+
+**Since then** [KN75](KN75-a-dead-generator-pins-the-lead.md)'s fix has mended what was left.

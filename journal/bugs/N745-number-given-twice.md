@@ -18,3 +18,5 @@ to a period, where `join` waits 60 s.
 **Test.** `test_a_home_that_only_a_lost_auditor_knew_of_cannot_pass_for_the_next_to_join` in
 `tests/authority/test_restored_register.py`. `test_a_join_outlives_the_loss_of_the_authority_and_its_only_auditor` is expected to
 fail.
+
+**Since then** a forgotten home joins again, and that test passes. See [OP8](OP8-two-homes-got-one-number.md) for the number, and [KN3](KN3-a-forgotten-home-with-an-expired-invitation.md) for what is left.

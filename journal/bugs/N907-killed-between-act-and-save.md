@@ -18,3 +18,5 @@ the act leaves the same bytes. A second death loses the claim too, if a hold has
 
 **Test.** `test_a_host_that_dies_before_its_save_is_paid_if_it_acted`, whose case with only a note is expected to fail, and
 `test_a_pause_of_the_whole_process_does_not_make_an_act_seem_hung`.
+
+**Since then** [KN26](KN26-a-second-death-loses-a-credit.md)'s fix has mended the second death.

@@ -11,3 +11,5 @@ Status: open
 packets, where [a first stall](K63-a-lossy-line-is-left-out.md) can take 1.4 s. Cutting them would trade 0.2 s for healthy homes' places, so that was not built.
 
 **Test.** `test_a_large_home_two_seconds_away_on_a_thin_line_costs_under_seven_on_the_longest_ladder` has both. The dead one is expected to fail.
+
+**Since then** [the rule of doubt](../design/doubt.md) waits 14 s for such a home on purpose, so the test allows that and is no longer expected to fail. The clearing is slower than it was, and the known issue is that one interval takes longer after a node fails.

@@ -43,7 +43,6 @@ They also list some faults that have no file here.
 | [N745](N745-number-given-twice.md) | after the board's machine was lost, two homes got one number | partly fixed |
 | [N749](N749-new-chain-forgets-events.md) | A new chain forgets its month's events | partly fixed |
 | [N790](N790-heating-waits-for-a-reading.md) | the heating is off until a car that was cut reports | partly fixed |
-| [K11](K11-prices-with-no-unit.md) | prices in cents per kWh, with no unit, passed as per MWh | partly fixed |
 | [K10](K10-unsealed-bids-are-cleared.md) | a bid file with no checks was cleared though it was cut or damaged | partly fixed |
 | [K2](K2-a-fork-after-a-lost-past.md) | A wiped log beside a restored ledger forked past absent hosts | partly fixed |
 | [K41](K41-a-late-or-partial-revocation.md) | a revocation can be late or partial | partly fixed |
@@ -65,7 +64,6 @@ They also list some faults that have no file here.
 | [K56](K56-sealed-totals-lost-with-the-leader.md) | A leader's death with the sealed totals lost costs the interval | partly fixed |
 | [K49](K49-a-change-just-before-a-gate.md) | a change just before a gate cost homes, or the interval | partly fixed |
 | [K58](K58-tiny-cells-lack-cover.md) | a tiny cell was stale with `too_little_cover`, although two of its homes were up | partly fixed |
-| [K63](K63-a-lossy-line-is-left-out.md) | a healthy host on a lossy line was left out again and again | partly fixed |
 | [K64](K64-one-slow-host-delays-all.md) | one host that never bids delayed every interval | partly fixed |
 | [N906](N906-a-change-that-no-node-took.md) | a kW that no node had taken is lost with the authority | partly fixed |
 | [N907](N907-killed-between-act-and-save.md) | a host that is killed just after its act never claims it | partly fixed |
@@ -91,10 +89,8 @@ They also list some faults that have no file here.
 | [K24](K24-a-false-bid-within-a-rating.md) | a member can bid anything within its rating | open |
 | [N999](N999-a-clock-steps-before-the-first-record.md) | a host whose clock steps before the first record is left out | fixed |
 | [N1000](N1000-a-booted-host-says-no-record-came.md) | a host that has booted says that no record came, although it followed one | fixed |
-| [N1053](N1053-a-new-leader-forgets-an-outage.md) | a new leader does not wait for the hosts that an outage took | open |
 | [K1](K1-restored-authority-forgets.md) | a restored authority forgot confirmed changes | partly fixed |
 | [K66](K66-a-step-of-a-clock-cost-the-interval.md) | a step of a host's clock cost it the interval | partly fixed |
-| [K70](K70-a-leader-cut-off-from-a-few.md) | hosts were left out while brokers were apart, and a leader that was cut off from a few kept the lead | partly fixed |
 | [K52](K52-a-paused-leader-on-sqlite.md) | With SQLite, a paused leader blocked the others | partly fixed |
 | [K59](K59-large-packets-and-a-short-deadline.md) | Lost large packets to etcd cost an interval with a short deadline | partly fixed |
 | [N12](N12-idle-charger-counts-as-cover.md) | a home with no meter and only an idle charger counts as cover | partly fixed |
@@ -108,6 +104,10 @@ They also list some faults that have no file here.
 | [CN16](CN16-lost-disk-loses-a-pumps-rest.md) | a lost disk loses an SG-Ready pump's rest | open |
 | [KN15](KN15-shared-or-sparse-meter.md) | a car gets more or less than `energy_kwh` with a shared or sparse meter | open |
 | [TH2](TH2-unit-that-refuses-zero.md) | a unit that refused zero was told `min_kw` for good | partly fixed |
+| [RP10](RP10-a-fuse-under-another-title.md) | a column of fuses under another title was ignored | partly fixed |
+| [TH5](TH5-more-ends-and-directions-are-dropped.md) | eleven more schedule files lost their ends, direction or unit | partly fixed |
+| [KN57](KN57-a-large-broker-looks-late.md) | a large broker carried up to 150,000 messages before its guard looked for a flood | partly fixed |
+| [CO10](CO10-a-member-whose-disk-hangs.md) | an etcd member whose disk hangs keeps the other two from going on after one restarts | open |
 
 ## Closed
 
@@ -478,7 +478,6 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [PG8](PG8-a-question-gives-other-times.md) | the page's question gave other times than were used | fixed |
 | [PG9](PG9-too-few-figures.md) | a peak of 1,047.8 kW read 1.0 MW | fixed |
 | [TH4](TH4-the-doubt-passes-the-limit.md) | the doubt in the residual let returning homes pass the limit | fixed |
-| [TH5](TH5-more-ends-and-directions-are-dropped.md) | eleven more schedule files lost their ends, direction or unit | fixed |
 | [TH3](TH3-a-stale-interval-is-metered-by-its-last-minute.md) | a stale interval was metered by its last minute | fixed |
 | [TH7](TH7-a-flapping-gateway-freezes-the-price.md) | a gateway that came and went froze the price | fixed |
 | [R7](R7-large-fleet-is-refused.md) | a fleet within the documented limit was stale | fixed |
@@ -726,7 +725,6 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [KN12](KN12-a-split-event-counts-twice.md) | a supplier's split gave a month one event too many | fixed |
 | [TC4](TC4-a-leader-with-a-bad-mtu.md) | a leader that lost only large packets from its concentrators kept the lead | fixed |
 | [TC5](TC5-a-concentrator-with-a-bad-mtu.md) | a concentrator that lost only large packets to its brokers kept its cell | fixed |
-| [KN57](KN57-a-large-broker-looks-late.md) | a large broker carried up to 150,000 messages before its guard looked for a flood | that part is fixed |
 | [CP1](CP1-a-woken-console-calls-a-fresh-interval-stale.md) | a console that woke from a pause called a fresh interval stale | fixed |
 | [N1026](N1026-a-switch-with-an-old-leader.md) | a switch of protocol was signed while the leader could not speak it | fixed |
 | [N1051](N1051-a-revoked-coordinator-that-was-down.md) | a revoked coordinator that was down got stale records signed | fixed |
@@ -765,7 +763,6 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [RP8](RP8-the-copy-command-locked-every-unit-out.md) | the printed copy command locked every unit out | fixed |
 | [RP9](RP9-roots-files-stopped-a-unit.md) | a restore or a copy by root stopped a unit | fixed |
 | [RP7](RP7-a-ledger-name-with-a-final-dot.md) | ledger members whose names end in a dot never started | fixed |
-| [RP10](RP10-a-fuse-under-another-title.md) | a column of fuses under another title was ignored | fixed |
 | [TT1](TT1-replayed-sheets-lost-a-kw.md) | sheets that were given again after a restore lost a confirmed kW | fixed |
 | [TT3](TT3-move-in-ignored-the-fuse.md) | `--move-in` ignored the fuse in its file | fixed |
 | [OP2](OP2-going-back-deleted-a-plan.md) | going back to 0.3.1 deleted a plan, shedding, substations and counts of kinds | fixed |
@@ -791,6 +788,10 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [PG19](PG19-narrow-phone.md) | the home's page did not fit 320 px | fixed |
 | [TF5](TF5-a-move-out-barred-a-substation-in-silence.md) | a move-out put a substation out of bounds in silence | fixed |
 | [TH1](TH1-ramp-limit-keeps-an-engine-on.md) | with the default ramp limit, an engine never stopped | fixed |
+| [K63](K63-a-lossy-line-is-left-out.md) | a healthy host on a lossy line was left out again and again | fixed by [the rule of doubt](../design/doubt.md), but for a first stall in a large cell |
+| [N1053](N1053-a-new-leader-forgets-an-outage.md) | a new leader does not wait for the hosts that an outage took | fixed |
+| [K70](K70-a-leader-cut-off-from-a-few.md) | hosts were left out while brokers were apart, and a leader that was cut off from a few kept the lead | fixed |
+| [K11](K11-prices-with-no-unit.md) | prices in cents per kWh, with no unit, passed as per MWh | fixed |
 
 ## Suspected, and tried without harm
 

@@ -1,6 +1,6 @@
 # RP10: a column of fuses under another title was ignored
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test with inputs from public reports.
 
@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `tests/authority/test_restored_register.py`: `test_a_column_that_only_looks_like_the_fuse_is_refused`.
 
 **Cost.** Such a column that means something else must be renamed.
+
+**Left.** A title in another language, such as `Hauptsicherung`, is still passed over. `test_so_is_one_whose_title_is_in_another_language` is expected to fail.

@@ -21,3 +21,5 @@ so the first can't be waited for. A larger `silence_s` in `[tuning]` makes the o
 **Cost.** On links that count as lossy, a host that falls silent holds up one pass for 2.5 s more. A new leader starts with no such history.
 
 An independent attack had one host withhold its shares, pause, or be slow. None made near links count as lossy. With long round trips the first did: [N88](N88-one-host-makes-links-seem-lossy.md).
+
+**Since then** [the rule of doubt](../design/doubt.md) has replaced these waits, and the stalls above leave nobody out. What is left is that of [K63](K63-a-lossy-line-is-left-out.md).

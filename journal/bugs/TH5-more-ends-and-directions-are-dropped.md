@@ -1,6 +1,6 @@
 # Eleven more schedule files lost their ends, direction or unit
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of the fixes to SC10, RP2 and RP3.
 
@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `tests/console/test_schedule_files.py`, `test_ends_under_another_title_are_refused_by_name` and those at its end.
 
 **Cost.** Nothing.
+
+**Left.** Directions are known by lists of words, so one in another language is still dropped. `test_a_column_that_says_export_in_polish_is_refused` is expected to fail.

@@ -5,3 +5,5 @@ for a gate that closed while it was being stored. It expected 400 with no record
 
 It now expects 424, which confirms nothing and denies nothing. The 400 is given once the record shows that the post was missed:
 `test_a_nomination_that_misses_its_only_gate_is_refused` in `tests/console/test_closed_gates.py` guards that, on the code that prices share.
+
+**Second reading,** from the diff alone. The claim is true, and a false confirmation still fails the test. It is *slightly weaker*: the final 400 is now shown for a nomination and an event, and not for a price.

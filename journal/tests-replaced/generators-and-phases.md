@@ -15,3 +15,11 @@
 | The car on two phases of three, in `test_a_car_gets_what_its_phase_has_left_on_however_many_phases`, was charging before the agent started | It gets what its phase has left | It now comes after the meter's first reading. Before, TD8 stopped it for a second, which showed the rest of the house. Without that, one that is already charging keeps 21.9 of 25 A |
 
 `Plant` in `tests/devices/engines.py` now gives `dispatch` the shortage, as a host does.
+
+**Second reading,** from the diff alone. The rows match the tests, and no limit on a fuse, a ramp or a least time was eased. Three are *weaker*:
+
+- The four tests of a meter with only a total accept less current for the car. That is the fix's cost.
+- The car on two phases has an easier story. The old one is now an expected failure, so that is a loss against 0.4.0.
+- `test_an_engine.py` compares only `running since`, and accepts any later value than the last sighting plus 5.
+
+The expected failure for a low voltage now passes with a battery, and a new one shows what is left, with a car at its least current. The simulated relief's fixture also lets a substation have half of the fleet.

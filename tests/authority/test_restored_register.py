@@ -606,6 +606,13 @@ def test_a_column_that_only_looks_like_the_fuse_is_refused(board, tmp_path, titl
     assert code == 2 and f"{title!r} looks like fuse" in printed
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only English titles are taken for a fuse's")
+def test_so_is_one_whose_title_is_in_another_language(board, tmp_path):
+    (sheet := tmp_path / "sheet.csv").write_text("account,enrolled_kw,Hauptsicherung\nA,3,3x80\n")
+    code, printed = hushgrid("enroll", board.grid, "invite", "--from", sheet)
+    assert code == 2 and "'Hauptsicherung' looks like fuse" in printed
+
+
 def test_a_new_change_back_to_an_earlier_kw_is_not_dropped_in_silence_after_a_restore(
     board, monkeypatch, tmp_path
 ):

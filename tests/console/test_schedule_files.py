@@ -214,3 +214,11 @@ def test_a_last_day_on_which_the_clocks_change_ends_at_midnight():
     assert spans(f"{STARTS};import_kw", "2027-03-27 00:00;1", "2027-03-28 00:00;1")[-1][1] == at(
         "03-28 22:00Z"
     )
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="only some languages' words for a direction are known"
+)
+def test_a_column_that_says_export_in_polish_is_refused():
+    with pytest.raises(BadInput, match="Kierunek"):
+        quarters("Kierunek", "Oddanie")
