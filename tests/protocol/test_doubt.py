@@ -89,6 +89,13 @@ def test_no_deadline_of_a_minute_or_more_shortens_that():
     assert [doubt_for_s(hosts, settings=minute) for hosts in (range(13), [GENERATOR])] == [14, 30]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a dead host must not cost a trial its interval"
+)
+def test_nor_does_a_shorter_one():
+    assert doubt_for_s(range(13), settings=m.CellSettings(30.0, 25.0, 1.0, 2.0, 15.0, 120.0, 20)) == 14
+
+
 def test_a_host_that_the_cell_knows_nothing_of_is_in_doubt():
     watch = Watch()
     watch.wait(100)
