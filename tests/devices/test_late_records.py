@@ -102,7 +102,7 @@ def test_a_command_that_is_renewed_at_the_deadline_lapses_just_after_its_interva
     fleet = mock.Mock(limits=(-100, 1000), rating_of=np.full(1, 99.0).take, terms_at=lambda _: NO_TERMS)
     home = _Home(config, mock.Mock(now=time.monotonic, wall=time.time, **{"membership.fleet": fleet}), print)
     home.host = mock.Mock(**{"device.clock.own": time.time, "device.clock.latest_own": time.time})
-    home.host.newest_record = None, None
+    home.host.newest_record, home.host.lost_intervals = (None, None), 0
     port = config.devices[0].port
     port.report("power_kw", 0.0)
     port.report("soc_percent", 80.0)

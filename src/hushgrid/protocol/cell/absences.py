@@ -31,7 +31,6 @@ _LARGEST_USUAL_RATING_KW = 100.0
 _LARGE_HOME = 10  # times the usual rating
 _NOT_HEALTHY = 3
 """A host that has been left out so often, or after the long wait, gains no more time by that."""
-_MISSES_COUNT_FOR_S = 86_400.0
 
 
 class _Misses(NamedTuple):
@@ -103,7 +102,8 @@ class Absences:
 
     def _end_an_interval(self) -> None:
         now = self._now()
-        self._misses = {h: it for h, it in self._misses.items() if now < it.last_at + _MISSES_COUNT_FOR_S}
+        since = now - timeouts.MISSES_COUNT_FOR_S
+        self._misses = {host: each for host, each in self._misses.items() if each.last_at > since}
         for host, row in self._rows.items():
             if row.misses and not row.has_crashed:
                 self._misses[host] = _Misses(row.misses, now)
