@@ -50,7 +50,9 @@ backoff makes that 12.9 s. But that for every dead home would be needless. So th
 `field --swarm --homes 50000 --intervals 10` ran three times in turn with 95b2a6c3, on a draft of b121a77c. The median interval took 14.3, 14.3 and 15.2 s, against 5.1, 5.0 and 5.8.
 The slowest took 22 to 23 s, against 6.4 to 8.4. `check` was clean in all six runs. The standard faults spread their crashes over the clearing, so a longer one has fewer before the bids.
 
-On 8 full cores, 14,000 emulated homes took part 41,012 times of 41,012, against 41,006 at 95b2a6c3. A pass took 47 s, against 24. That is one run of each, on a shared machine.
+`field --homes 50000 --emulators 26 --intervals 3 --idle-s 0` ran on 22 cores, in turn with 95b2a6c3, with the seeds 91201 to 91203. At b121a77c, `check` was clean, and no healthy home was left out.
+An interval took 49 to 60 s with one pass, and 91 to 107 s with two. A home had 40 to 42 messages in the former, and 77 to 84 in the latter.
+At 95b2a6c3, four of the nine intervals were stale, three prices were 3 to 8% off, and a single pass took 31 s. It was not run on 32 cores, or with real loss.
 
 - A cell that has moved knows nothing of its hosts, so it waits again for those that are dead.
 - A trial's deadline of under 60 s cuts the waits to a quarter of it. Otherwise one dead host would make its intervals stale. Faults of servers are never cut short.

@@ -18,6 +18,7 @@ fleet of 30, and so contradicted the tests of a home that stalls. Participation 
 | `test_hosts_have_their_time_to_dial_a_broker_that_starts_long_after_the_leader` | It models hosts out of reach by killing them, so their hellos now hide that too | The same check |
 | `test_it_gets_its_cell_back_once_it_is_mended…` | The simulator's route now says when it is cut, so a try that fails ends at once | The mended case shows the try. The other no longer does |
 | `test_its_homes_follow_a_new_directory…` in `field/test_swarm.py` | Its period has one wait more. With 16 s, a home that died before its bid left no time before the second gate for the new directory, or to start again | The same checks |
+| The simulator's count of hosts that work out the price | It also reads a host's memory. A slow disk saves the price 5 s later, which was after the judge had looked, once a record came late in its period | The same shares. The audit still reads only disks |
 | The cheat `grows_a_set` | It waits for its victim from the last message that it withheld | It still strikes |
 
 A second reader, who had not written the change, planted two bugs that the first version of these limits let through. The rows on waits of 1.5 s came from that.

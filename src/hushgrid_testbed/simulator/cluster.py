@@ -96,6 +96,7 @@ class Cluster:
         self.network.cell_of = setup.fleet.cell_of
         self.audit_log = SharedAuditLog(lambda: EPOCH + self.network.now, EPOCH)
         self.disks = {peer: Disk() for peer in self.hosts}
+        self._last_started: dict[Peer, FaultyHost] = {}
         self._notes_of: dict[Peer, tuple[float, Seen]] = {}
         """By auditor, since its machine's last boot."""
         self.clock_offsets_s: Counter[Peer] = Counter()
@@ -144,6 +145,12 @@ class Cluster:
         entries = (disk.read("prices", interval) for disk in self.disks.values())
         return [OwnPrices.from_bytes(entry) for entry in entries if entry]
 
+    def unsaved_prices(self, interval: int) -> list[OwnPrices]:
+        """A host with a slow disk keeps its newest prices in memory for a few seconds."""
+        unsaved = (peer for peer in self._last_started if not self.disks[peer].read("prices", interval))
+        newest = (self._last_started[peer].host.own_prices for peer in unsaved)
+        return [prices for prices in newest if prices and prices.interval == interval]
+
     def _hand_out_handicaps(self) -> set[Peer]:
         """Slows the lines of some hosts of one home. Returns those that have slow disks instead."""
         fleet, faults = self.setup.fleet, self.setup.faults
@@ -184,7 +191,7 @@ class Cluster:
     def _host(self, process: Process, world: World) -> Node:
         setup, number, moment = self.setup, process.peer.number, partial(self._moment, process)
         sync_s = _SLOW_SYNC_S * (process.peer in self._slow_disks)
-        return FaultyHost(
+        host = self._last_started[process.peer] = FaultyHost(
             _Momentous(world, moment),
             _Stage(self, process),
             setup.faults,
@@ -196,6 +203,7 @@ class Cluster:
             setup.fleet,
             setup.prover,
         )
+        return host
 
     def _coordinator(self, process: Process, world: World) -> Node:
         setup, number, moment = self.setup, process.peer.number, partial(self._moment, process)

@@ -81,7 +81,8 @@ def _may_lose_the_masses(fault: Fault, record: Record, deadline_s: float) -> boo
 
 
 def _acts(cluster: Cluster, record: Record) -> Acts:
-    return Acts.from_journals(cluster.setpoints(record.interval), cluster.own_prices(record.interval))
+    prices = cluster.own_prices(record.interval) + cluster.unsaved_prices(record.interval)
+    return Acts.from_journals(cluster.setpoints(record.interval), prices)
 
 
 def _excuses(cluster: Cluster, interval: int) -> Excuses:
