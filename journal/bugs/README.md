@@ -792,6 +792,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N1053](N1053-a-new-leader-forgets-an-outage.md) | a new leader does not wait for the hosts that an outage took | fixed |
 | [K70](K70-a-leader-cut-off-from-a-few.md) | hosts were left out while brokers were apart, and a leader that was cut off from a few kept the lead | fixed |
 | [K11](K11-prices-with-no-unit.md) | prices in cents per kWh, with no unit, passed as per MWh | fixed |
+| [T8](T8-a-relief-called-as-a-gate-closes.md) | a relief with no start was refused if a gate closed as it was called | fixed |
 
 ## Suspected, and tried without harm
 

@@ -1,9 +1,11 @@
+import dataclasses
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
+from hushgrid.console import board, reliefs
 from hushgrid.ledger.signer import Signer
 from hushgrid.market.events import Programme
 from hushgrid.market.timetable import Timetable
@@ -27,6 +29,16 @@ def event_site(tmp_path: Path) -> Iterator[Site]:
     made.commit()
     yield made
     made.ledger.close()
+
+
+@pytest.fixture
+def substations(monkeypatch) -> None:
+    """Every board has substations 3 and 4, of which enough homes take part."""
+    layout_of = board.layout_of
+    monkeypatch.setattr(
+        board, "layout_of", lambda each: dataclasses.replace(layout_of(each), substations={3: 1000, 4: 1000})
+    )
+    monkeypatch.setattr(reliefs, "agents_behind", lambda _, number: [*range(100, 500)])
 
 
 @pytest.fixture

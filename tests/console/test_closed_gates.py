@@ -161,6 +161,8 @@ def racing(market, path, body, is_seen=False, is_recorded=True):
     change = board._store.change
 
     def slowly(topic, edit):
+        if market.periods > 1:
+            return change(topic, edit)
         before = site.at_gate()
         changed = change(topic, edit)
         market.periods = 1.01
@@ -189,6 +191,39 @@ def test_an_event_that_misses_its_first_gate_is_refused(market, is_seen, status)
     event = {"starts_at": market.at(1), "ends_at": market.at(13), "cap_kw": 100, "guard_kw": 200}
     assert racing(market, "events", event, is_seen).status_code == status
     assert bool(gate(market.site).events) == is_seen
+
+
+@pytest.mark.parametrize(("is_seen", "first"), [(True, 2), (False, 3)])
+def test_a_relief_with_no_start_that_races_a_gate_starts_at_the_soonest(market, substations, is_seen, first):
+    answer = racing(market, "reliefs", {"substation": 3, "ends_at": market.at(9), "limit_kw": 900}, is_seen)
+    assert [each["id"] for each in answer.raise_for_status().json()["reliefs"]] == [first]
+    assert [each.intervals for each in gate(market.site).reliefs] == [range(first, 9)]
+
+
+def test_a_relief_that_misses_the_gate_before_its_start_is_refused(market, substations):
+    hours = {"starts_at": market.at(2), "ends_at": market.at(9)}
+    answer = racing(market, "reliefs", hours | {"substation": 3, "limit_kw": 900})
+    assert answer.status_code == 400 and "must start after the next gate" in answer.text
+    assert not gate(market.site).reliefs
+
+
+def slow_to_store(market, path, body):
+    """Posts just before the gate of interval 1, which closes before the console turns to the store."""
+    board = market.site.board()
+    with mock.patch.object(board, "meet_the_auditor", lambda: setattr(market, "periods", 1.01)):
+        market.site.client(board).post(f"/api/{path}", json=body).raise_for_status()
+    assert gate(market.site) is None
+    return gate(market.site)
+
+
+def test_a_relief_with_no_start_goes_by_the_gate_at_which_it_is_stored(market, substations):
+    controls = slow_to_store(market, "reliefs", {"substation": 3, "ends_at": market.at(9), "limit_kw": 900})
+    assert [each.intervals for each in controls.reliefs] == [range(3, 9)]
+
+
+def test_an_outage_from_now_is_listed_a_gate_before_its_ramp_however_late_it_is_stored(market):
+    controls = slow_to_store(market, f"controls/{FIRST}", OUT | {"starts_at": "now"})
+    assert [each.first for each in controls.outages] == [3]
 
 
 def test_a_control_that_races_a_gate_names_none_until_that_gate_has_its_record(market):

@@ -13,12 +13,7 @@ PATH, METER = "/api/reliefs", "/api/meter/substations"
 
 
 @pytest.fixture
-def site(event_site, monkeypatch):
-    layout_of = board.layout_of
-    monkeypatch.setattr(
-        board, "layout_of", lambda each: dataclasses.replace(layout_of(each), substations={3: 1000, 4: 1000})
-    )
-    monkeypatch.setattr(reliefs, "agents_behind", lambda _, number: [*range(100, 500)])
+def site(event_site, substations):
     return event_site
 
 

@@ -70,6 +70,8 @@ UNDATED = 0.0
 Number = Annotated[float, Field(strict=True)]
 Edit = Callable[[Posted, Record | None], Post | None]
 """The post to make, from what is in force and the newest record. It may be called several times."""
+Timing = Callable[[Order, Controls | None], Order]
+"""Gives an order the hours that follow from its own gate, and from the controls that it will find there."""
 
 
 class Body(BaseModel):
@@ -190,12 +192,16 @@ class Writer:
                 message = f"The ledger did not confirm this, so send it again, or to another console: {error}"
                 raise HTTPException(424, message) from error
 
-    async def order(self, request: Request, order: Order) -> Posted:
-        """Dates the order, and posts it even if it seems to alter nothing, as this ledger may be behind."""
+    async def order(self, request: Request, order: Order, timing: Timing | None = None) -> Posted:
+        """Dates the order, and posts it even if it seems to alter nothing, as this ledger may be behind.
+
+        One with a `timing` is made anew if it was refused for missing its gate.
+        """
         board = self._board
 
         def edit(posted: Posted, head: Record | None) -> Post:
-            return post_of(board, msgspec.structs.replace(order, at=board.records.clock.now()), posted, head)
+            dated = msgspec.structs.replace(order, at=board.records.clock.now())
+            return post_of(board, dated, posted, head, timing)
 
         filed = await self.post(request, edit)
         board.orders.accept(made := filed.posted.orders[-1])
@@ -204,6 +210,8 @@ class Writer:
             listed = filter(None, (*(record.controls for record in records), coming))
             for change in (change for controls in listed for change in controls.changes):
                 if change.at == made.at and change.what.startswith(REFUSED):
+                    if timing:
+                        return await self.order(request, order, timing)
                     missed = f"The gate of interval {made.first_interval} closed as this was stored"
                     raise HTTPException(400, f"{missed}, so it is {change.what}.")
         return filed.posted
@@ -409,13 +417,17 @@ def connection(board: Board) -> GridConfig:
     return board.grid
 
 
-def post_of(board: Board, order: Order, posted: Posted, head: Record | None) -> Post:
+def post_of(
+    board: Board, order: Order, posted: Posted, head: Record | None, timing: Timing | None = None
+) -> Post:
     """Returns the post of that order, unless the leader would refuse it at the next gate."""
     before, terms = controls_to_come(board, posted, head), board.grid.terms if board.grid else None
     recorded, interval = controls_and_next_interval(head)
     last_interval = _last_to_list(order, interval, board.timetable)
     order = msgspec.structs.replace(order, first_interval=board.next_gate(head))
     order = posted.with_order(order, recorded, interval).orders[-1]
+    if timing:
+        order = timing(order, before)
     gate = gate_to_come(board, posted, head, order.first_interval)
     what = order.applied_to(before, terms, gate).changes[-1].what
     if what.startswith(REFUSED):

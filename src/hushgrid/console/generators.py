@@ -5,13 +5,14 @@ import time
 from typing import Annotated, Literal
 
 from fastapi import APIRouter, HTTPException, Path, Request
+from msgspec.structs import replace
 from pydantic import AwareDatetime, Field
 
 from hushgrid.console.board import Board
 from hushgrid.console.controls import UNDATED, Body, Writer, controls_state, controls_to_come, current_posts
 from hushgrid.console.replies import refusals
 from hushgrid.console.views import ControlsState, View
-from hushgrid.market.controls import Order
+from hushgrid.market.controls import Controls, Order
 from hushgrid.market.outages import Outage
 from hushgrid.market.outlook import HOUR
 from hushgrid.market.timetable import NOMINAL_PERIOD_S
@@ -103,23 +104,25 @@ def routes(board: Board) -> APIRouter:
         named = [*controls.generators_out, *(each.agent for each in controls.outages)] if controls else []
         if agent not in board.generators and agent not in named:
             raise HTTPException(404, f"This coordinator knows no generator that is agent {agent}.")
-        if body.starts_at is None:
-            order = Order(by, UNDATED, {agent: body.out})
-        elif body.out:
-            first = _first_interval(board, body.starts_at)
-            order = Order(by, UNDATED, outage=Outage(agent, first, first + _ramp_intervals(board, agent), by))
-        else:
+        if (starts_at := body.starts_at) is None:
+            return controls_state(board, await writer.order(request, Order(by, UNDATED, {agent: body.out})))
+        if not body.out:
             raise HTTPException(
                 400, "starts_at: a generator comes back only at the next gate, so leave it out."
             )
-        return controls_state(board, await writer.order(request, order))
+
+        def timing(order: Order, _: Controls | None) -> Order:
+            first = _first_interval(board, starts_at, order.first_interval + 1)
+            return replace(order, outage=Outage(agent, first, first + _ramp_intervals(board, agent), by))
+
+        return controls_state(board, await writer.order(request, Order(by, UNDATED), timing))
 
     return router
 
 
-def _first_interval(board: Board, starts_at: AwareDatetime | Literal["now"]) -> int:
+def _first_interval(board: Board, starts_at: AwareDatetime | Literal["now"], soonest: int) -> int:
     """Returns that of the first gate from then on. A host must have had a record that lists the outage."""
-    soonest, timetable = board.next_gate(board.records.recent.head) + 1, board.timetable
+    timetable = board.timetable
     if starts_at == "now":
         return soonest
     if timetable.period_s is None:

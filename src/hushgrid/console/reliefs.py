@@ -4,6 +4,7 @@ from typing import Annotated, Literal
 
 import numpy as np
 from fastapi import APIRouter, HTTPException, Path, Request
+from msgspec.structs import replace
 from pydantic import AwareDatetime, Field
 
 from hushgrid.console.board import Board
@@ -20,7 +21,7 @@ from hushgrid.console.controls import (
 from hushgrid.console.layout import agents_behind
 from hushgrid.console.replies import refusals
 from hushgrid.console.views import View
-from hushgrid.market.controls import Order, Posted
+from hushgrid.market.controls import Controls, Order, Posted
 from hushgrid.market.posts import Post
 from hushgrid.market.reliefs import (
     HOMES_FOR_EACH_FIXED,
@@ -93,20 +94,20 @@ def routes(board: Board) -> APIRouter:
     @router.post("/reliefs", status_code=202, responses=refusals(404, 409, 424, 429))
     async def call_relief(body: NewRelief, request: Request) -> ReliefList:
         """Calls a relief. For the hours of one that has been called, this sets its limit anew."""
-        homes, head = _homes_of(board, body.substation), board.current().head
-        end, first = board.event_rules.gate_from(body.ends_at.timestamp()), board.next_gate(head) + 1
-        if body.starts_at:
-            first = board.event_rules.gate_from(body.starts_at.timestamp())
-        elif standing := next_of(_to_come(board, await current_posts(board), head), first - 1):
-            is_meant = (standing.substation, standing.end) == (body.substation, end)
-            first = min(first, standing.first) if is_meant else first
-        call = ReliefCall(body.substation, homes, first, end, body.limit_kw)
-        listed = _to_come(board, await current_posts(board), head)
-        if all(each.identity[:3] != (body.substation, first, end) for each in listed):
-            _check_the_crowd(board, body.substation)
-        return _list(
-            board, await writer.order(request, Order(request.state.token.name, UNDATED, relief=call))
-        )
+        homes, end = _homes_of(board, body.substation), board.event_rules.gate_from(body.ends_at.timestamp())
+
+        def timing(order: Order, controls: Controls | None) -> Order:
+            listed, first = controls.reliefs if controls else (), order.first_interval + 1
+            if body.starts_at:
+                first = board.event_rules.gate_from(body.starts_at.timestamp())
+            elif standing := next_of(listed, order.first_interval):
+                is_meant = (standing.substation, standing.end) == (body.substation, end)
+                first = min(first, standing.first) if is_meant else first
+            if all(each.identity[:3] != (body.substation, first, end) for each in listed):
+                _check_the_crowd(board, body.substation)
+            return replace(order, relief=ReliefCall(body.substation, homes, first, end, body.limit_kw))
+
+        return _list(board, await writer.order(request, Order(request.state.token.name, UNDATED), timing))
 
     @router.delete("/reliefs/{id}", status_code=202, responses=refusals(404, 424, 429))
     async def end_relief(id: Annotated[int, Path(ge=0)], request: Request) -> ReliefList:
