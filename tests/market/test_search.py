@@ -66,10 +66,15 @@ def test_a_jump_is_found_in_two_short_passes(homes, shape, blur):
 
 @at_the_blurs_extremes
 @pytest.mark.parametrize("shape", [np.positive, np.sign], ids=["ramp", "step"])
-@pytest.mark.parametrize(("hosts", "ladders"), [(32, 1), (1000, 2)])
-def test_only_a_fleet_on_large_hosts_sums_the_whole_grid_and_never_twice(hosts, ladders, shape, blur):
+@pytest.mark.parametrize(
+    ("homes", "hosts", "ladders"),
+    [(400_000, 32, 1), (50_000, 1060, 1), (2_000_000, 4000, 1), (400_000, 2000, 2), (20_000, 32, 2)],
+)
+def test_only_a_large_fleet_on_few_hosts_sums_the_whole_grid_and_never_twice(
+    homes, hosts, ladders, shape, blur
+):
     for price in (each for each in PRICES if each != 68.0):
-        found, lengths = find(400_000, 68.0, lambda at, p=price: 1e6 * shape(p - at), blur, hosts=hosts)
+        found, lengths = find(homes, 68.0, lambda at, p=price: 1e6 * shape(p - at), blur, hosts=hosts)
         assert abs(found.price - price) <= price_tolerance(price)
         assert [length == len(GRID) for length in lengths] == [ladders == 1] * ladders
 

@@ -65,7 +65,7 @@ def compressed(point):
 
 
 def both_ways(point, factor):
-    product = native.secret_sum(native.tabulate(point), packed([factor]))
+    product = native.secret_sum(native.tabulate(point), packed([factor]), curve.PORTABLE)
     assert native.public_sum(point, packed([factor]), curve.PORTABLE) == product
     return product
 
@@ -143,10 +143,10 @@ def test_factors_of_every_length_agree_in_both_sums(either_path):
         both_ways(generator("U"), 2**bits - 1)
 
 
-def test_secret_sums_take_odd_and_negative_factors(odd_points):
+def test_secret_sums_take_odd_and_negative_factors(odd_points, either_path):
     for point in random.Random(4).sample(odd_points, 3):
         for factor in [*ODD_FACTORS, *(-f - 1 for f in ODD_FACTORS)]:
-            product = native.secret_sum(native.tabulate(written(point)), packed([factor]))
+            product = native.secret_sum(native.tabulate(written(point)), packed([factor]), curve.PORTABLE)
             assert product == written(reference.combination([(factor % (8 * Q), point)]))
 
 

@@ -92,6 +92,19 @@ def test_both_verifiers_accept_a_window_and_a_ladder(probes, size, either_path):
     )
 
 
+@pytest.mark.skipif(not curve.native.has_ifma(), reason="this processor has no AVX-512 IFMA")
+@given(rated_bids())
+@settings(max_examples=30, deadline=None)
+def test_a_proof_is_the_same_on_every_processor(rated):
+    rating_kw, bid_kw = rated
+    about = context_of(len(bid_kw)), member_of(1, rating_kw), bid_kw
+    proved = proved_by(*about)
+    commitment = commit(proved.input)
+    with mock.patch.object(curve, "PORTABLE", True):
+        assert proved_by(*about) == proved
+        assert commit(proved.input) == commitment
+
+
 def test_the_whole_grid_is_checked_and_added_as_it_comes():
     context = replace(context_of(1), prices=tuple(price_grid((-1000.0, 17500.0)).tolist()))
     assert context.probes == 1926

@@ -76,7 +76,7 @@ static void prove(const batch *b, size_t i, u8 *entry, u8 *proof) {
     publish(entry, ENTRY_BYTES);
 
     round_bid(roots, s, RATING, (const u8 *)bid);
-    witness w = {*s, roots, draws};
+    witness w = {*s, roots, draws, .portable = i % 2};
     write_commitment(proof + C_AT, &w, RATING);
     publish(proof + C_AT, POINT_BYTES);
     write_t1(proof + T1_AT, &w, drawn->g);
@@ -91,7 +91,7 @@ static void prove(const batch *b, size_t i, u8 *entry, u8 *proof) {
     draw_row(mask, random, s->probes, 106);
     add_row(row, mask, s->probes, false);
     add_row(row, mask, s->probes, true);
-    commit_row(of_row, s, row);
+    commit_row(of_row, s, row, i % 2);
     publish(of_row, POINT_BYTES);
     CHECK(!memcmp(of_row, proof + C_AT, POINT_BYTES));
 

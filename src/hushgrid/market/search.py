@@ -31,8 +31,8 @@ one or two such gaps, so it is no longer than the first ladder, and needs no mor
 _LEAST_REACH = 8
 _REACH_A_KW = 400  # cells on each side of the last price, for each kW of blur a home
 _FEWEST_HOMES_FOR_A_WINDOW = 1000  # in a smaller fleet, the blur is most of all that can respond
-_GRID_FROM_HOMES, _GRID_FROM_HOMES_A_HOST = 25_000, 500
-"""A fleet with both sums the whole grid. See journal/design/large-hosts.md."""
+_GRID_FROM_HOMES, _GRID_UP_TO_HOSTS, _HOMES_OF_A_LARGE_HOST = 25_000, 1250, 500
+"""So many homes, on so few hosts or on large ones, sum the whole grid. See journal/design/large-hosts.md."""
 _MARGIN = 4.0  # blurs: one for this reading, and the rest for the next pass's proof and for churn
 _OPENINGS_FOR_A_PROOF = 2
 _OPENINGS_AT_ONCE = 2  # after a miss. Each request is a round trip
@@ -103,7 +103,8 @@ class Search:
         self._grid = price_grid(limits)
         self._end = len(self._grid) - 1
         self._blur_kw = blur_kw(homes)
-        self._sums_the_grid = homes >= max(_GRID_FROM_HOMES, _GRID_FROM_HOMES_A_HOST * hosts)
+        has_few_hosts = hosts <= max(_GRID_UP_TO_HOSTS, homes / _HOMES_OF_A_LARGE_HOST)
+        self._sums_the_grid = homes >= _GRID_FROM_HOMES and has_few_hosts
         guess = connection.wholesale_price if connection and last_price is None else last_price or 0.0
         self.likeliest = min(int(np.searchsorted(self._grid, guess)), self._end)
         self._kw_a_cell = fall_kw or _KW_A_HOME_A_CELL * homes

@@ -13,7 +13,7 @@ static bool has_ifma(void) {
 }
 
 enum { LANES = 8, POINT_WORDS = 20 };
-typedef u64 lanes __attribute__((vector_size(64)));
+typedef u64 lanes __attribute__((vector_size(64), aligned(64)));
 
 /* The multiplier reads only 52 bits, so these are always reduced. */
 typedef struct {
@@ -26,6 +26,20 @@ typedef union {
     };
     lanes word[POINT_WORDS];
 } point8;
+
+INLINE point lane_of(const point8 *all, int lane) {
+    u64 words[POINT_WORDS];
+    point p;
+    for (int w = 0; w < POINT_WORDS; w++) words[w] = all->word[w][lane];
+    memcpy(&p, words, sizeof p);
+    return p;
+}
+
+INLINE void set_lane(point8 *all, int lane, const point *p) {
+    u64 words[POINT_WORDS];
+    memcpy(words, p, sizeof *p);
+    for (int w = 0; w < POINT_WORDS; w++) all->word[w][lane] = words[w];
+}
 
 #define ADD_LOW_HALF(sum, a, b) (lanes) _mm512_madd52lo_epu64((__m512i)(sum), (__m512i)(a), (__m512i)(b))
 #define ADD_HIGH_HALF(sum, a, b) (lanes) _mm512_madd52hi_epu64((__m512i)(sum), (__m512i)(a), (__m512i)(b))
@@ -137,10 +151,7 @@ IFMA static bool ifma_sum(point *sum, const term *terms, size_t count) {
             add_point8(&of_lanes, &from_here_up);
         }
         for (int lane = LANES - 1; lane >= 0; lane--) {
-            u64 words[POINT_WORDS];
-            point of_lane;
-            for (int w = 0; w < POINT_WORDS; w++) words[w] = of_lanes.word[w][lane];
-            memcpy(&of_lane, words, sizeof of_lane);
+            point of_lane = lane_of(&of_lanes, lane);
             double_point(sum, plan.width);
             add_point(sum, &of_lane);
         }
