@@ -793,6 +793,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [K70](K70-a-leader-cut-off-from-a-few.md) | hosts were left out while brokers were apart, and a leader that was cut off from a few kept the lead | fixed |
 | [K11](K11-prices-with-no-unit.md) | prices in cents per kWh, with no unit, passed as per MWh | fixed |
 | [T8](T8-a-relief-called-as-a-gate-closes.md) | a relief with no start was refused if a gate closed as it was called | fixed |
+| [T9](T9-a-relay-that-read-every-socket.md) | any cut in a campaign could stop etcd, on a machine with many sockets | fixed |
 
 ## Suspected, and tried without harm
 
