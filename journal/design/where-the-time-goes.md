@@ -100,3 +100,11 @@ After the site's loss, too, the last three cells spent 11 to 15 s before `Begin`
 So the market gained only 2 s in each period, and the outage struck while a record was being delivered. Only 60% of the homes had a price of their own in that interval.
 
 A frozen server's machine still acknowledges packets, so this is not a cut. The site's homes stayed up.
+
+## The next questions
+
+These were written before their runs. One machine can't hold 400,000 homes, has no network between homes and brokers, and can only freeze a site.
+
+1. Do the bundle, a real partition and the fetch work? Twelve small machines can say.
+2. With [the safe rule](doubt.md), and the homes on machines of their own, where does an interval's time go? How much of it is the rule's, the network's, the auditor's and the delivery's?
+3. After the speed work, does the slowest of 60 intervals take 5 s? Is an interval fresh within 20 s, with every healthy home, when the leader's site is really cut off, when 40% of the homes go, and when they come back over a minute?
