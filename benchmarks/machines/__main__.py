@@ -79,7 +79,7 @@ def provision(given: argparse.Namespace) -> int:
     }
     recipe = Recipe(inventory.homes, given.generators, given.intervals, **fleet)
     timetable = Timetable(given.period_s, 0.0, given.deadline_s, given.intervals)
-    layout = Layout(machines, given.port, recipe, timetable, kills, _strikes(given))
+    layout = Layout(machines, given.port, recipe, timetable, kills, _strikes(given), given.back_over_s)
     provision(given.folder, given.kits / f"{given.folder.name}.kit", inventory, layout, options)
     return 0
 
@@ -92,6 +92,13 @@ def _strikes(given: argparse.Namespace) -> list[Strike]:
         raise BadInput(f"--strike takes two intervals from 1 to {given.intervals}, the earlier one first")
     if bool(given.held) != any(strike.kind == "cores" for strike in strikes):
         raise BadInput("--held and --strike cores need each other")
+    carriers = [strike for strike in strikes if strike.kind == "carrier"]
+    fits = (
+        len(carriers) == 1
+        and 0 < given.back_over_s / 2 <= (carriers[0].until - carriers[0].first - 1) * given.period_s
+    )
+    if given.back_over_s and not fits:
+        raise BadInput("--back-over-s needs one --strike carrier, which lasts half as long and a period more")
     return strikes
 
 
@@ -223,6 +230,8 @@ def make_parser() -> argparse.ArgumentParser:
     add("--down-s", type=float, default=30.0, help="how long the killed stay down")
     strike = "freeze the leader's `site` or a `carrier`, or hold the servers' `cores`, between two intervals"
     add("--strike", nargs=3, action="append", default=[], metavar=("WHAT", "FIRST", "UNTIL"), help=strike)
+    back = "a carrier's homes come back one by one over so long, around the gate of UNTIL"
+    add("--back-over-s", type=float, default=0.0, help=back)
     held = "what that leaves a role on each of its machines"
     add("--held", nargs=2, action="append", default=[], metavar=("ROLE", "CORES"), help=held)
     for action, summary in (

@@ -77,6 +77,7 @@ def assemble(folder: Path, sources: Sequence[Path], cuts: Sequence[Pause]) -> tu
     clearing_s = gather(run, records, openings, faults, _emulated_rows(kept) if field else journalled_rows)
     figures = {
         "machines_missing": missing,
+        "cuts": sorted({(cut.at, cut.until) for cut in cuts}),
         "ledgers_read_back": len(endings),
         "records_seen": sum(len(parcel.seen) for parcel in kept),
         "acts_seen": sum(act.hash is not None for parcel in kept for act in parcel.acts),

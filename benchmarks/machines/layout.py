@@ -90,6 +90,8 @@ class Layout(msgspec.Struct, frozen=True):
     timetable: Timetable
     kills: Kills | None
     strikes: list[Strike]
+    back_over_s: float = 0.0
+    """A carrier's homes come back one by one over so long, around a gate."""
 
     @property
     def hosts(self) -> int:

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
+from functools import cache
 from pathlib import Path
 
 import msgspec
@@ -29,7 +30,7 @@ class Measured:
         if not (plan.field and endings):
             raise BadInput(f"{folder} was not played with --field, or not to its end")
         self.records = [*map(parse_record, endings[-1]["records"])]
-        self.clearing_s = msgspec.json.decode((self._run.root / "summary.json").read_bytes())["clearing_s"]
+        summed_s = msgspec.json.decode((self._run.root / "summary.json").read_bytes())["clearing_s"]
         times = (msgspec.convert(each, IntervalTimes) for ending in endings for each in ending["times"])
         self.times = {each.interval: each for each in times}
         self.samples = {parcel.machine: parcel.samples for parcel in parcels if parcel.samples}
@@ -40,9 +41,16 @@ class Measured:
         self._swarm = {f"host-{number}" for number in plan.field.swarm}
         self._replies = [reply for parcel in parcels for reply in parcel.replies]
         self._handicaps = handicaps(plan.faults, plan.field.homes())._asdict()
-        self._crashed = defaultdict[int, set[int]](set)
+        self._cuts = msgspec.json.decode((self._run.root / "machines.json").read_bytes())["cuts"]
+        self._crashed, self._stalled = defaultdict[int, set[int]](set), defaultdict[int, set[int]](set)
         for fault in read_lines(self._run.root / "faults.jsonl"):
-            self._crashed[fault["interval"]].update(fault["agents"] if fault["kind"] != "slow_host" else ())
+            if "out_of_reach_s" not in fault:  # a home whose server failed is still healthy
+                hit = self._stalled if fault["kind"] == "slow_host" else self._crashed
+                for interval in range(fault["interval"], fault.get("until", fault["interval"]) + 1):
+                    hit[interval].update(fault["agents"])
+        self.acts = cache(self._acts)
+        self.clearing_s = [max(s, self.acts(n)[1].max(initial=0)) for n, s in enumerate(summed_s)]
+        """Unlike the summary's, these wait for the homes whose servers failed too."""
 
     def role_of(self, name: str) -> str:
         role = name.rpartition("-")[0]
@@ -55,7 +63,12 @@ class Measured:
                 return held if kind == "cores" else f"{kind} lost"
             if interval == until and kind != "cores":
                 return f"{kind} back"
-        return ""
+        record = self.records[interval]
+        is_cut = any(at < record.committed_at and record.gate_closed_at < until for at, until in self._cuts)
+        return "cut" if is_cut else ""
+
+    def healthy_left_out(self, interval: int) -> set[int]:
+        return {*self.records[interval].left_out} - self._crashed[interval] - self._stalled[interval]
 
     def kind_of(self, home: int, interval: int) -> str:
         """Returns what the scenario did to it."""
@@ -70,9 +83,9 @@ class Measured:
         for reply in self._replies:
             if reply.times and began_at < reply.at < record.committed_at:
                 by_turn[reply.turn].append(reply)
-        return [*by_turn.values()]
+        return sorted(by_turn.values(), key=lambda replies: replies[0].at)
 
-    def acts(self, interval: int) -> tuple[Index, Floats]:
+    def _acts(self, interval: int) -> tuple[Index, Floats]:
         """Returns the participants that stayed up, and how long after the gate each acted."""
         record, wanted = self.records[interval], pc.field("interval") == interval
         rows = pq.read_table(self._run.root / "setpoints", columns=["agent", "acted_at"], filters=wanted)

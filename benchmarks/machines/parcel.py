@@ -72,7 +72,7 @@ def pack(work: Path, index: int, path: Path) -> None:
     run, book = RunFolder(work), Logbook(work)
     machine = read_layout(run.setup).machines[index]
     logs = {run.log(name): _LOG_TAIL_BYTES[name.split("-")[0]] for name in machine.names}
-    notes = [of(host) for host in machine.hosts for of in (run.notes, run.starts, run.counts)]
+    notes = [of(host) for host in machine.hosts for of in (run.notes, run.starts, run.counts, run.comebacks)]
     parcel = Parcel(
         machine=index,
         packed_at=time.time(),

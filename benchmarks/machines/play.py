@@ -75,7 +75,7 @@ class Player:
         self._deaths_noted = 0
         self._back_at: float | None = None
         self._omen = self._omen_of_death()
-        self._strikes = Strikes(layout, self._machine, self._nodes)
+        self._strikes = Strikes(layout, self._machine, self._run, self._nodes)
         self._is_leading = False
 
     def play(self) -> None:

@@ -2,18 +2,23 @@
 
 A `site` is every server at the leader's, and a `carrier` is two fifths of the homes in every cell. Both
 freeze in mid-clearing, so no connection is closed. In a later clearing the site wakes up, and the homes all
-start again at once. `cores` holds the servers to their machine's first cores, and any homes to the others.
+start again at once, or one by one around a gate. `cores` holds the servers to their machine's first cores,
+and any homes to the others.
 """
 
 import os
+import random
 import threading
 import time
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
 
+import msgspec
+
 from benchmarks.machines.layout import Layout, Machine, Strike
 from hushgrid_testbed.cluster.meter import children
+from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.supervisor import Supervisor
 
 _MID_CLEARING_S = 2.0
@@ -21,17 +26,20 @@ _BEFORE_THE_GATE_S = 1.0
 
 
 class Strikes:
-    def __init__(self, layout: Layout, machine: Machine, nodes: Supervisor) -> None:
-        self._layout, self._machine, self._nodes = layout, machine, nodes
+    def __init__(self, layout: Layout, machine: Machine, run: RunFolder, nodes: Supervisor) -> None:
+        self._layout, self._machine, self._run, self._nodes = layout, machine, run, nodes
         self._leader = 0
         self._homes = [name for name in machine.names if name.startswith("host")]
         self._servers = [name for name in machine.names if name not in self._homes]
         self._due: list[tuple[float, Iterator[None]]] = []
         for strike in layout.strikes:
-            steps = {"site": self._lose_a_site, "carrier": self._lose_a_carrier, "cores": self._hold}[
-                strike.kind
-            ]()
-            self._due += [(at, steps) for at in self._times_of(strike)]
+            from_at, until = self._times_of(strike)
+            steps = {
+                "site": self._lose_a_site(),
+                "carrier": self._lose_a_carrier(until),
+                "cores": self._hold(),
+            }
+            self._due += [(at, steps[strike.kind]) for at in (from_at, until)]
         self._due.sort(key=lambda each: each[0])
 
     def start(self) -> None:
@@ -45,11 +53,12 @@ class Strikes:
             time.sleep(max(0.0, at - time.time()))
             next(steps, None)
 
-    def _times_of(self, strike: Strike) -> list[float]:
+    def _times_of(self, strike: Strike) -> tuple[float, float]:
         after_s = -_BEFORE_THE_GATE_S if strike.kind == "cores" else _MID_CLEARING_S
-        return [
-            self._layout.timetable.gate_at(interval) + after_s for interval in (strike.first, strike.until)
-        ]
+        first_gate_at, last_gate_at = map(self._layout.timetable.gate_at, (strike.first, strike.until))
+        if strike.kind == "carrier" and self._layout.back_over_s:
+            return first_gate_at + after_s, last_gate_at - self._layout.back_over_s / 2
+        return first_gate_at + after_s, last_gate_at + after_s
 
     def _lose_a_site(self) -> Iterator[None]:
         is_lost = self._machine.site == self._layout.coordinators[self._leader].site
@@ -59,13 +68,23 @@ class Strikes:
         for name in self._servers:
             self._nodes.revive(name)
 
-    def _lose_a_carrier(self) -> Iterator[None]:
+    def _lose_a_carrier(self, until: float) -> Iterator[None]:
         names = [f"host-{number}" for number in self._machine.carriers]
         for name in names:
             self._nodes.pause(name)
+        for number in self._machine.carriers if self._layout.back_over_s else ():
+            self._draw_comebacks(number, until)
         yield
         for name in names:
             self._nodes.kill(name)
+
+    def _draw_comebacks(self, process: int, from_at: float) -> None:
+        field, lot = self._run.read_plan().field, random.Random(process)
+        assert field
+        back_at = {
+            home: from_at + self._layout.back_over_s * lot.random() for home in field.agents_of(process)
+        }
+        self._run.comebacks(process).write_bytes(msgspec.json.encode(back_at))
 
     def _hold(self) -> Iterator[None]:
         cores, held = sorted(os.sched_getaffinity(0)), self._machine.held_cores

@@ -30,9 +30,8 @@ class _Phase(NamedTuple):
 
 def tables(run: Measured, intervals: Sequence[int]) -> Iterator[str]:
     """With no `intervals`, the details are of the median one and the slowest, before any strike."""
-    ranked = np.argsort(
-        run.clearing_s[: min((each.first for each in run.layout.strikes), default=None)]
-    ).tolist()
+    first_struck = next(filter(run.strike_in, range(1, len(run.records))), None)
+    ranked = np.argsort(run.clearing_s[:first_struck]).tolist()
     yield from _every_interval(run)
     yield from _steps(run, ranked)
     yield from _waits(run, ranked)
@@ -53,6 +52,7 @@ def _every_interval(run: Measured) -> Iterator[str]:
         busy_s = [_busy_ms(run, n, interval, 0, took_s) / 1000 for n in run.samples]
         cores = [run.layout.machines[n].cores for n in run.samples]
         yield from (interval, run.strike_in(interval), record.status, record.passes, len(record.left_out))
+        yield len(run.healthy_left_out(interval))
         yield (record.committed_at - record.gate_closed_at)
         yield from np.quantile(after_s, [0.5, 0.99]) if len(after_s) else ("", "")
         yield from (took_s, round(sum(busy_s)), sum(busy_s) / sum(cores), max(np.divide(busy_s, cores)))
@@ -68,6 +68,7 @@ def _every_interval(run: Measured) -> Iterator[str]:
         "record",
         "passes",
         "left out",
+        "healthy ones",
         "commit",
         "typical home",
         "slowest 1%",

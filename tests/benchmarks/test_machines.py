@@ -6,6 +6,7 @@ import random
 import subprocess
 import sys
 from pathlib import Path
+from unittest.mock import Mock
 
 import msgspec
 import pytest
@@ -21,7 +22,9 @@ from hushgrid.fleet.directory import files
 from hushgrid.fleet.identity import read_key
 from hushgrid.system.errors import BadInput
 from hushgrid.transport.config import DIRECTORY_FILE
+from hushgrid_testbed.cluster.outages import Outages
 from hushgrid_testbed.cluster.run_folder import RunFolder
+from hushgrid_testbed.cluster.supervisor import Program
 
 COMMAND = [sys.executable, "-m", "benchmarks.machines"]
 REPOSITORY = Path(__file__).parents[2]
@@ -147,7 +150,7 @@ def test_a_strike_takes_the_leaders_servers_or_two_fifths_of_every_cell(tmp_path
     run = provision_here(tmp_path, listed, f"--swarm --cell-hosts 40 --generators 2 {strikes}")
     layout, field, nodes = read_layout(run.setup), run.read_plan().field, _Nodes()
     for machine in layout.machines:
-        striking = Strikes(layout, machine, nodes)
+        striking = Strikes(layout, machine, run, nodes)
         striking.hear_of_a_leader(1)
         striking.strike_on_time()  # the first gate was in 1970
     frozen = {name for action, name in nodes if action == "pause"}
@@ -160,6 +163,31 @@ def test_a_strike_takes_the_leaders_servers_or_two_fifths_of_every_cell(tmp_path
     for cell in fleet.cells[1:]:
         is_lost = [f"host-{field.emulator[home]}" in hosts for home in fleet.cell(cell).agent_numbers]
         assert sum(is_lost) / len(is_lost) == pytest.approx(0.4, abs=0.03)
+
+
+def test_homes_that_come_back_one_by_one_are_excused_only_for_the_gates_that_they_miss(
+    tmp_path: Path,
+) -> None:
+    listed = inventory(tmp_path, 400, [*CENTRE, "cells homes"])
+    fleet = "--swarm --cell-hosts 200 --generators 2 --intervals 6 --period-s 20 --back-over-s 60"
+    with pytest.raises(BadInput, match="--back-over-s needs"):
+        provision_here(tmp_path, listed, f"{fleet} --strike carrier 1 3")
+    run = provision_here(tmp_path, listed, f"{fleet} --strike carrier 1 4")
+    layout = read_layout(run.setup)
+    machine = layout.machines[3]
+    process = machine.carriers[0]
+    for each in machine.carriers:
+        run.comebacks(each).parent.mkdir(exist_ok=True)
+    Strikes(layout, machine, run, _Nodes()).strike_on_time()
+    back_at = run.read_comebacks(process)
+    assert [*back_at] == run.read_plan().field.agents_of(process)
+    assert 50 <= min(back_at.values()) < 55 and 105 < max(back_at.values()) <= 110
+
+    records = [Mock(gate_closed_at=20.0 * n, committed_at=20.0 * n + 5) for n in range(7)]
+    faults = Outages(run, records, [], []).faults(Program("host", process, [], [*back_at]))
+    assert {fault["interval"]: fault["agents"] for fault in faults} == {
+        n: [home for home, at in back_at.items() if at >= 20 * n - 5] for n in (3, 4, 5)
+    }
 
 
 def test_an_inventory_that_lacks_a_role_is_refused_by_name(tmp_path: Path) -> None:

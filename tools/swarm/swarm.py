@@ -196,7 +196,11 @@ class Swarm:
             native.give_keys(seat, packed_keys(lasting.enrolled, lasting.cell.directory))
             native.adopt(seat, lasting.cell.handle)
         self.journal.is_enrolled[listed] = True
-        self._start(listed)
+        back_at, now = self._run.read_comebacks(self._number), time.time()
+        down_s = {seat: back_at.get(self._lasting[seat].enrolled.number, now) - now for seat in listed}
+        self._start([seat for seat in listed if down_s[seat] <= 0])
+        for seat in (seat for seat in listed if down_s[seat] > 0):
+            self._timers.call_later(down_s[seat], self._start, [seat])
 
     def _start(self, seats: list[int]) -> None:
         if seats and not self._to_start:

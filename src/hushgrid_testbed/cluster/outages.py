@@ -20,6 +20,7 @@ from hushgrid_testbed.cluster.brokers import stays_of
 from hushgrid_testbed.cluster.run_folder import RunFolder
 from hushgrid_testbed.cluster.stage import read_lines
 from hushgrid_testbed.cluster.supervisor import Death, Pause, Program
+from hushgrid_testbed.field.churn import RESTART_S
 
 MOVING_S = 30.0  # the longest that docs/protocol.md gives a host to get round a broker or a concentrator
 _REACH_S = 0.5  # to notice a death, for a record to reach a host, or for a host that is back to reconnect
@@ -41,6 +42,7 @@ class Outages:
         starts = read_lines(self._run.starts(host.index))
         for kind, at, interval in (*self._kills(host, starts), *self._stalls(host), *self._wipes(starts)):
             yield {"interval": interval, "until": interval, "kind": kind, "agents": host.agents, "at": at}
+        yield from self._comebacks(host)
 
     def server_faults(self, started_at: Starts) -> Iterator[dict[str, Any]]:
         """Every node but a host serves the whole market, so these lines name no agent."""
@@ -150,6 +152,15 @@ class Outages:
             if pause.name == host.name:
                 for interval in self._touched(pause.at, pause.until + _REACH_S):
                     yield "slow_host", pause.at, interval
+
+    def _comebacks(self, host: Program) -> Iterator[dict[str, Any]]:
+        """A home that was kept down has an excuse only for the gates that it could not be ready for."""
+        if not (back_at := self._run.read_comebacks(host.index)):
+            return
+        at = min(back_at.values())
+        for interval in self._touched(at, max(back_at.values()) + RESTART_S):
+            down = [home for home in sorted(back_at) if back_at[home] + RESTART_S >= self._gates_at[interval]]
+            yield {"interval": interval, "until": interval, "kind": "kept_down", "agents": down, "at": at}
 
     def _wipes(self, starts: list[dict[str, Any]]) -> Iterator[tuple[str, float, int]]:
         for start in starts[1:]:

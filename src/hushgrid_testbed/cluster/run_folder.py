@@ -124,6 +124,14 @@ class RunFolder:
     def starts(self, host: int) -> Path:
         return self.setup / f"host-{host}" / "starts.jsonl"
 
+    def comebacks(self, host: int) -> Path:
+        """If this exists, one of the swarm's processes keeps each home down until the Unix time in it."""
+        return self.setup / f"host-{host}" / "comebacks.json"
+
+    def read_comebacks(self, host: int) -> dict[int, float]:
+        path = self.comebacks(host)
+        return msgspec.json.decode(path.read_bytes(), type=dict[int, float]) if path.exists() else {}
+
     def load(self, host: int) -> Path:
         """What each phase of an interval cost one of the swarm's processes."""
         return self.setup / f"host-{host}" / "load.jsonl"

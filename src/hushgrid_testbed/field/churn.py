@@ -20,7 +20,7 @@ from hushgrid_testbed.cluster.stage import ProcessStage
 from hushgrid_testbed.faults.injection import reaching
 from hushgrid_testbed.field.faults import Crash, crashes, handicaps
 
-_RESTART_S = 5.0  # to start from its journal, connect and say hello
+RESTART_S = 5.0  # to start from its journal, connect and say hello
 _DRAW_AFTER_S = 2.0  # a record, the next victims are drawn, since that holds up a large fleet's homes
 _PACKET_BYTES = 35 + 40 + 22  # around a frame: the session's header and tag, the broker's line, and TLS
 
@@ -113,7 +113,7 @@ class Churn:
         if stalling := self._counted & self.handicaps.stalling:
             self._note("slow_host", sorted(stalling), announce.gate_closed_at)
         for crash, at in self._crashed_idle:
-            if at + _RESTART_S > announce.gate_closed_at:  # so it is a fault of this interval too
+            if at + RESTART_S > announce.gate_closed_at:  # so it is a fault of this interval too
                 self._note(crash.kind, [crash.home], at)
         self._crashed_idle.clear()
         self._to_crash = deque(self._crashes(announce.interval))
