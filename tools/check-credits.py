@@ -70,11 +70,11 @@ def unpacked(stream: io.BytesIO) -> list | str | int:
     return stream.read(number).decode() if kind < 0xC0 or kind == 0xD9 else number
 
 
-def late_receipts(record: dict) -> dict[str, set[int]]:
-    """Returns the agents that it says have acted, by an earlier record's hash."""
+def late_receipts(record: dict) -> list[tuple[str, set[int]]]:
+    """Returns the agents that it says have acted, with an earlier record's hash, which may be repeated."""
     fields = map(base64.b64decode, record.get("later_fields", []))
     acts = next((unpacked(io.BytesIO(each))[1] for each in fields if each.startswith(b"\x92\xa5acted")), [])
-    return {name: set().union(*map(range, bounds[::2], bounds[1::2])) for name, bounds in acts}
+    return [(name, set().union(*map(range, bounds[::2], bounds[1::2]))) for name, bounds in acts]
 
 
 def kw_of(member: dict[str, str], month: str) -> Decimal:
@@ -102,7 +102,7 @@ def main(month: str, rate: str, members_csv: str, ledger: str, credits_csv: str,
                 in_month.update([record["hash"]] if f"{gate:%Y-%m}" == month else [])
                 in_events[record["hash"]] = record
                 idle[record["hash"]] = set(following["not_acted"] or ())
-            for name, agents in late_receipts(following).items():
+            for name, agents in late_receipts(following):
                 idle[name] = idle.get(name, set()) - agents
     intervals, delivered = len(in_month), Counter()
     delivered_in: dict[int | None, set[str | None]] = {}  # by event, if it has a fresh interval

@@ -11,6 +11,7 @@ They also list some faults that have no file here.
 | id | what happened | status |
 |---|---|---|
 | [H4](H4-closing-the-route.md) | one home closes the route between two brokers | partly fixed |
+| [LM1](LM1-late-credits-trickle.md) | after an outage in a peak event, late credits take hours | partly fixed |
 | [H11](H11-auditor-put-back.md) | an auditor that is put back within an interval opens a second set | partly fixed |
 | [P9](P9-chosen-crowd.md) | an altered operator reads a home by choosing the crowd | partly fixed |
 | [P10](P10-other-prices.md) | an altered operator taught one home other prices | partly fixed |

@@ -30,4 +30,5 @@ Each host offers one claim an interval, and each cell and record takes four hash
 - One byte in each host's answer, and 12 for each agent that has a claim.
 - About 80 bytes in the record that credits a home, and at most 11 kB.
 - A home is credited by the first record after it has caught up. It is not while it, its concentrator, the leader or a replica of the auditor runs 0.3.0.
+- After a mass outage the claims queue for hours: see [LM1](../bugs/LM1-late-credits-trickle.md).
 - A claim is forgotten if the host restarts after its journal has dropped that record, which by default takes a day of records.

@@ -13,7 +13,7 @@ from hushgrid.authority.settlement import credit
 from hushgrid.ledger.export import jsonl_lines
 from hushgrid.market.controls import Change, Controls
 from hushgrid.market.events import Event
-from hushgrid.protocol.record import LateAct, Record
+from hushgrid.protocol.record import MOST_LATE_BOUNDS, LateAct, Record
 from tests.authority.accounts import invite
 from tests.authority.enrolled import hushgrid
 from tests.authority.joining import Board
@@ -37,10 +37,10 @@ never,Ed,6,
 """
 
 
-def records(sign, late_bounds=(), stale=(STALE,)):
+def records(sign, late_bounds=(), stale=(STALE,), intervals=15):
     """Agent 3 is retired after interval 4, and agent 4 is enrolled from 11."""
     previous, late = None, ()
-    for interval in range(15):
+    for interval in range(intervals):
         record = Record(
             interval=interval,
             status="stale" if interval in stale else "fresh",
@@ -54,7 +54,7 @@ def records(sign, late_bounds=(), stale=(STALE,)):
         lists = LEFT_OUT.get(interval, ()), NOT_ACTED.get(interval, ())
         yield (previous := sign(with_lists(record, *lists, enrolled)))
         if late_bounds and interval in (2, 4):
-            late += (LateAct(previous.hash, late_bounds),)
+            late += (LateAct(previous.hash, late_bounds), LateAct(previous.hash, (90_000, 90_001)))
 
 
 @pytest.fixture
@@ -149,6 +149,15 @@ def test_a_late_receipt_is_paid_unless_its_home_was_left_out(board):
     Path("ledger.jsonl").write_bytes(b"".join(jsonl_lines(late)))
     paid = credits("2024-12")
     assert (paid["idle"], paid["absent"]) == ("22.50", "18.00") and checked(board, "2024-12")
+
+
+def test_a_month_is_not_settled_until_an_hour_after_a_record_was_full_of_its_late_receipts(board):
+    lines = [*jsonl_lines(records(board.committed, tuple(range(MOST_LATE_BOUNDS)), intervals=27))]
+    Path("ledger.jsonl").write_bytes(b"".join(lines[:-1]))
+    code, printed = settle("2024-12")
+    assert code and "late receipts of 2024-12 still come" in printed
+    Path("ledger.jsonl").write_bytes(b"".join(lines))
+    assert credits("2024-12")["idle"] == "22.50"
 
 
 @pytest.mark.processes

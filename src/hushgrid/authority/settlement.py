@@ -24,10 +24,11 @@ from typing import NamedTuple
 import numpy as np
 
 from hushgrid.authority.accounts import Member
+from hushgrid.market.outlook import HOUR
 from hushgrid.market.units import Flags, Index, Ints
 from hushgrid.protocol.agent_lists import Runs
 from hushgrid.protocol.agent_runs import NOBODY, without
-from hushgrid.protocol.record import Record
+from hushgrid.protocol.record import MOST_LATE_BOUNDS, Record
 from hushgrid.protocol.timeouts import CLOCK_SLACK_S
 from hushgrid.system.calendar import Month
 
@@ -44,6 +45,8 @@ class Attendance:
     """By member: in how many it did."""
     is_open: bool
     """The ledger ends within an event that had a stale interval, so it can't say yet who sat that out."""
+    awaits_receipts: bool
+    """A record of its last hour had no room for all the late receipts of one of these events."""
 
 
 class _Interval(NamedTuple):
@@ -87,8 +90,10 @@ def attendance(members: Sequence[Member], chains: Iterable[Chain], month: Month)
     """Reads each chain whole. A record counts once the next has said who acted, or its chain has ended."""
     homes, delivered = _Homes(members), np.zeros(len(members), np.int64)
     event_intervals = stale = 0
-    is_open = False
-    for event, has_ended in (each for chain in chains for each in _events_in(chain, month)):
+    is_open = awaits_receipts = False
+    for event, has_ended, has_more_receipts in (
+        each for chain in chains for each in _events_in(chain, month)
+    ):
         own = [each for each in event if month.starts_at <= each.gate_closed_at < month.ends_at]
         own_stale = [each for each in own if not each.is_fresh]
         fresh = [each for each in event if each.is_fresh]
@@ -97,9 +102,10 @@ def attendance(members: Sequence[Member], chains: Iterable[Chain], month: Month)
             sat_it_out = (homes.times_counted(fresh) == 0) & bool(fresh)
             delivered += np.where(sat_it_out, 0, homes.times_counted(own_stale))
             is_open |= not has_ended
+        awaits_receipts |= has_more_receipts and bool(own)
         event_intervals += len(own)
         stale += len(own_stale)
-    return Attendance(event_intervals, stale, delivered, is_open)
+    return Attendance(event_intervals, stale, delivered, is_open, awaits_receipts)
 
 
 def credit(enrolled_kw: float, rate: Decimal, delivered: int, event_intervals: int) -> Decimal:
@@ -108,13 +114,15 @@ def credit(enrolled_kw: float, rate: Decimal, delivered: int, event_intervals: i
     return Decimal(math.floor(100 * amount + Fraction(1, 2))).scaleb(-2)
 
 
-def _events_in(chain: Chain, month: Month) -> Iterator[tuple[list[_Interval], bool]]:
+def _events_in(chain: Chain, month: Month) -> Iterator[tuple[list[_Interval], bool, bool]]:
     """Yields all the intervals of each event that reaches into that month, and whether it has ended.
 
+    The last flag says that its late receipts are still queuing.
     If no following record knows who acted, all who took part count.
     """
     events: defaultdict[int, dict[str, _Interval]] = defaultdict(dict)
     idle: defaultdict[str, Runs] = defaultdict(lambda: NOBODY)
+    full_at: dict[str, int] = {}
     following = None
     for record, following in itertools.pairwise(chain):
         if (
@@ -133,10 +141,13 @@ def _events_in(chain: Chain, month: Month) -> Iterator[tuple[list[_Interval], bo
                 idle[record.hash] = following.lists.not_acted
         for late in following.late_acts if following else ():
             idle[late.record_hash] = without(idle[late.record_hash], late.runs)
+            if following and len(late.bounds) == MOST_LATE_BOUNDS:
+                full_at[late.record_hash] = following.interval
+    queuing = {key for key, interval in full_at.items() if following and following.interval < interval + HOUR}
     running = following.event.first if following and following.event else None
     for first, event in events.items():
         acted = [each._replace(agents=without(each.agents, idle[key])) for key, each in event.items()]
-        yield acted, first != running
+        yield acted, first != running, not queuing.isdisjoint(event)
 
 
 def _are_in(runs: Runs, ascending: Index) -> Flags:

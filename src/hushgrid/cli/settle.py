@@ -79,6 +79,10 @@ def _settle(arguments: argparse.Namespace, out: Path) -> str:
     gaps = [*ledgers.lacking(month, arguments.month)]
     if counted.is_open and not gaps:
         gaps = [f"the ledger ends within the last event of {arguments.month}. Ask for a later export"]
+    if counted.awaits_receipts and not gaps:
+        gaps = [
+            f"the ledger ends while late receipts of {arguments.month} still come. Ask for a later export"
+        ]
     if gaps and not arguments.so_far:
         raise BadInput("\n".join([*gaps, "For a look at the credits meanwhile, give --so-far"]))
 

@@ -35,7 +35,7 @@ def post(cluster):
     cluster.ledger.notices["grid"] = Posted((order,)).to_bytes()
 
 
-def in_an_event(fails="after acting", **setup):
+def in_an_event(fails="after acting", homes_hit=(HOME,), **setup):
     """The home's line fails at that moment of interval 1, and is back after record 2."""
     grid = Grid(Terms(1000.0, 1000.0, 1000.0), np.full(INTERVALS, 60.0), np.zeros(INTERVALS))
     cluster = cluster_of(INTERVALS, grid=grid, **setup)
@@ -43,8 +43,11 @@ def in_an_event(fails="after acting", **setup):
     post(cluster)
 
     def cut_off(peer, moment):
-        if moment == fails and (peer, cluster.interval) in ((HOME, 2), (LEADER, 1)):
-            paths = [path for other in cluster.nodes for path in ((HOME, other), (other, HOME))]
+        if moment == fails and cluster.interval == (1 if peer == LEADER else 2):
+            hit = [home for home in homes_hit if peer in (home, LEADER)]
+            paths = [
+                path for home in hit for other in cluster.nodes for path in ((home, other), (other, home))
+            ]
             cluster.network.cut(paths, 1.5 * PERIOD_S)
 
     cluster.on_moment = cut_off
@@ -98,6 +101,19 @@ def test_its_claim_waits_for_its_turn_and_outlasts_restarts(monkeypatch):
     for peer in HOME, LEADER:
         cluster.kill(peer, down_s=2)
     assert paid_for(cluster)
+
+
+NO_ROOM = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a record has room for 1,024 runs")
+
+
+@pytest.mark.parametrize("runs_a_receipt", [3, pytest.param(2, marks=NO_ROOM)])
+def test_homes_that_are_back_from_an_outage_are_credited_by_one_record(monkeypatch, runs_a_receipt):
+    """Every other home's line fails. A record's room is scaled down with the fleet."""
+    monkeypatch.setattr("hushgrid.protocol.coordinator.late_receipts.MOST_LATE_BOUNDS", 2 * runs_a_receipt)
+    cluster = in_an_event(homes_hit=[Peer("host", number) for number in range(1, 24, 2)])
+    cluster.network.run_until(lambda: cluster.interval > 3, INTERVALS * PERIOD_S)
+    named, late = cluster.ledger.records[2].not_acted.tolist(), cluster.ledger.records[3].late_acts
+    assert len(named) == 12 and [agent for each in late for agent in each.bounds[::2]] == named
 
 
 def test_a_concentrator_cannot_make_a_late_receipt_up():

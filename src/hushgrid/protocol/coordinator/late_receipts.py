@@ -5,6 +5,7 @@ Nothing waits for these receipts, and no request is repeated. Their hosts give t
 
 from collections import defaultdict
 from collections.abc import Collection
+from itertools import islice
 
 import numpy as np
 
@@ -55,15 +56,19 @@ class LateReceipts:
             self._add(checked.cell, asked.record_hash, agents[~np.isin(agents, false)])
 
     def for_the_record(self, interval: int) -> tuple[LateAct, ...]:
-        """Returns as many as one record has room for."""
+        """Returns as many as one record has room for. A hash may have several, once each has had one."""
         by_hash = defaultdict(list)
         for of_a_cell in self._true.values():
             for record_hash, runs in of_a_cell.items():
                 by_hash[record_hash].append(runs)
-        return tuple(
-            LateAct(each, tuple(agent_runs.union(by_hash[each])[:MOST_LATE_BOUNDS].tolist()))
-            for each in in_turn(by_hash, interval, MOST_LATE_ACTS)
+        due = {each: agent_runs.union(by_hash[each]) for each in in_turn(by_hash, interval, MOST_LATE_ACTS)}
+        parts = (
+            LateAct(each, tuple(bounds[at : at + MOST_LATE_BOUNDS].tolist()))
+            for at in range(0, MOST_LATE_ACTS * MOST_LATE_BOUNDS, MOST_LATE_BOUNDS)
+            for each, bounds in due.items()
+            if at < len(bounds)
         )
+        return tuple(islice(parts, MOST_LATE_ACTS))
 
     def _add(self, cell: int, record_hash: str, agents: Index) -> None:
         true = self._true[cell]
