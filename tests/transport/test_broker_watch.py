@@ -9,7 +9,7 @@ def test_a_burst_of_beacons_is_no_cut_but_beacons_that_never_come_are():
     with mock.patch.object(beacon, "NatsClient"), mock.patch.object(beacon, "time") as clock:
         clock.monotonic.return_value = 100.0
         new_feed = mock.Mock(return_value=mock.Mock(inbox=b"inbox"))
-        watch = beacon.BrokerWatch(mock.Mock(), ["a", "b"], 0, mock.Mock(), new_feed, mock.Mock())
+        watch = beacon.BrokerWatch(mock.Mock(), ["a", "b"], 0, mock.Mock(), new_feed)
 
         def hear(address: str, beacons: int, then_s: float) -> str:
             for _ in range(beacons):

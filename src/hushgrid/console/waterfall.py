@@ -20,6 +20,7 @@ STEPS = {
     "looking": "the look",
     "summing": "the cells sum",
     "checking": "the leader's check",
+    "doubting": "the wait for missing homes",
     "saving": "saving the totals",
     "opening": "openings",
     "countersigning": "signing",
@@ -132,7 +133,7 @@ class Waterfall(View):
         """`names` is the config's `[http.names]`. With None, no host is told."""
         steps, at_s, passes = [], 0.0, 0
         for before, step in zip([None, *times.steps], times.steps, strict=False):
-            passes += step.name == "summing" and not (before and before.name == "checking")
+            passes += step.name == "summing" and not (before and before.name in ("checking", "doubting"))
             steps.append(_step(step, at_s, passes, names))
             at_s += step.took_s
         return cls(

@@ -36,7 +36,7 @@ BEACONS = beacon_subject("", "").encode()[:-1]
 """How their subjects start."""
 BEACON_EVERY_S = 2.5
 LEFT = b"L"
-"""How a guard's word to a coordinator starts, if it lists hosts whose connections have ended."""
+"""How a guard's word to whoever runs cells starts, if it lists hosts whose connections have ended."""
 
 CHECK_AFTER_S = BEACON_EVERY_S + 1
 OVERDUE_S = 12.5
@@ -61,7 +61,6 @@ LEAVES_THE_DEAD_WITHIN_S = CHECK_AFTER_S + ANSWER_S + 2 * TICK_S
 """It leaves one that does not even answer a ping so long after it last heard it."""
 
 NewFeed = Callable[[NatsClient], GuardFeed]
-HearLeft = Callable[[list[int]], None]
 BrokerState = Literal["up", "down", "cut_off"]
 """Cut off: it takes connections, but the leader's beacon does not come through it."""
 
@@ -196,7 +195,7 @@ class BrokerTrial:
 class BrokerWatch:
     """A coordinator listens for one cell's beacon at each broker of a pair, to say which is at fault.
 
-    It also hears whom their guards have cut off or seen leave, and tells them which tokens are revoked.
+    It also hears whom their guards have cut off, and tells them which tokens are revoked.
     """
 
     def __init__(
@@ -206,13 +205,12 @@ class BrokerWatch:
         cell: int,
         credentials: Credentials,
         new_feed: NewFeed,
-        hear_left: HearLeft,
     ) -> None:
         self._listeners: dict[str, _Listener] = {}
         self._check_at = 0.0
         group = new_queue_group()  # so that only one of them answers a guard
         for address in dict.fromkeys(addresses):
-            listener = _Listener(loop, address, credentials, new_feed, hear_left, self._listeners)
+            listener = _Listener(loop, address, credentials, new_feed, self._listeners)
             self._listeners[address] = listener
             listener.client.subscribe_to(
                 {beacon_subject(cell, "*").encode(), _FROM_A_GUARD + b"*", listener.feed.inbox + b" " + group}
@@ -253,11 +251,9 @@ class _Listener:
         address: str,
         credentials: Credentials,
         new_feed: NewFeed,
-        hear_left: HearLeft,
         listeners: dict[str, "_Listener"],
     ) -> None:
         self._listeners = listeners
-        self._hear_left = hear_left
         self._heard_elsewhere = 0
         """Beacons that the others have heard since this one last did."""
         self._ahead_at = 0.0
@@ -281,12 +277,9 @@ class _Listener:
         """`state` asks the client."""
 
     def broker_message(self, subject: bytes, payload: bytes) -> None:
-        if subject == self.feed.inbox and payload.startswith(LEFT):
-            with contextlib.suppress(msgspec.DecodeError):
-                self._hear_left(msgspec.json.decode(payload[len(LEFT) :], type=list[int]))
-            return
         if subject == self.feed.inbox:
-            self.feed.hear(payload)
+            if not payload.startswith(LEFT):
+                self.feed.hear(payload)
             return
         if subject.startswith(_FROM_A_GUARD):
             with contextlib.suppress(msgspec.DecodeError):

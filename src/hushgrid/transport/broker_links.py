@@ -39,6 +39,7 @@ from hushgrid.transport.beacon import (
     BEACON_EVERY_S,
     BEACONS,
     LEAVES_WITHIN_S,
+    LEFT,
     OVERDUE_S,
     Beacon,
     BrokerTrial,
@@ -251,11 +252,6 @@ class BrokerLinks:
             contact.retry()
         self._tick_soon()
 
-    def may_have_left(self, hosts: Iterable[int]) -> None:
-        for host in hosts:
-            if contact := self._contacts.get(Peer("host", host)):
-                contact.may_have_left()
-
     def hang_up(self, peer: Peer) -> None:
         """On a host that is cut off. The broker stops delivering its messages until it no longer is."""
         self.ignore(peer)
@@ -395,6 +391,7 @@ class BrokerLinks:
         contact = self._by_subject.get(subject) or self._hear_from_no_contact(subject, payload)
         if contact is None:
             return
+        self.whereabouts.hung_up_at.pop(contact.peer.number, None)
         if contact.peer not in self._too_loud:  # much of its flood may be on the way, and must cost little
             self._count(contact.peer, payload, contact.limit_bytes)
         self._at_its_cost(contact, contact.receive, payload)
@@ -420,7 +417,9 @@ class BrokerLinks:
         elif self._hand_over and subject == self._subject_from(ENROLMENT):
             self._hand_over.hear(payload)
         elif subject == self._subject_from(GUARD):
-            pass  # it is for the coordinator's `BrokerWatch`
+            if payload.startswith(LEFT) and self.me.runs_cells:  # all else is for a `BrokerWatch`
+                with suppress(msgspec.DecodeError):
+                    self._note_left(msgspec.json.decode(payload[len(LEFT) :], type=list[int]))
         elif contact := self._sender(subject):
             return contact
         else:
@@ -429,6 +428,12 @@ class BrokerLinks:
                 self.membership.note_unlisted(stranger, caller_holds_records(payload))
             self.events.drop("unknown_peer", None)
         return None
+
+    def _note_left(self, hosts: list[int]) -> None:
+        for host in hosts:
+            if (contact := self._contacts.get(Peer("host", host))) and contact.answered:
+                self.whereabouts.hung_up_at[host] = time.monotonic()
+                contact.may_have_left()
 
     def _count(self, peer: Peer, packet: bytes, frame_limit_bytes: int) -> None:
         if peer.role != "host":
@@ -493,6 +498,7 @@ class BrokerLinks:
         self._tended.discard(contact)
         self._hellos.discard(contact.peer)
         self.whereabouts.forget(contact.peer.number)
+        self.whereabouts.hung_up_at.pop(contact.peer.number, None)
         del self._contacts[contact.peer], self._by_subject[self._subject_from(peer_name(contact.peer))]
 
     @property
@@ -646,7 +652,7 @@ class BrokerLinks:
         wanted = {*self._contacts, *self._possible_senders()} - needed - self._shut_out
         names = [*map(peer_name, [*needed, *sorted(wanted)])]
         if self.me.role != "host":
-            return [*names, ENROLMENT] if self._hand_over else names
+            return [*names, GUARD, ENROLMENT] if self._hand_over else [*names, GUARD]
         most = MOST_SUBSCRIPTIONS
         with suppress(OSError):
             most = subscriptions_allowed(credentials(self.config.keys)[1])

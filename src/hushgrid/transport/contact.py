@@ -9,9 +9,9 @@ peer dies, or starts again with no sessions, and a session that is idle costs no
   calls once whenever it has something to send;
 - whoever runs a cell never stops knocking at its hosts. It also knocks at one that does not answer, and then
   gives it up;
-- a coordinator also knocks at a host that stays quiet after a broker's guard has seen it leave. A follower
+- it also knocks at a host that a broker's guard has seen leave, and again if that stays quiet. A follower
   sends it nothing else, and would never learn that it has died. A machine can also die with its connection
-  open, so a host of several agents, which can afford the answers, is asked after any such quiet;
+  open, so a coordinator asks a host of several agents, which can afford the answers, after any such quiet;
 - a host calls whoever knocks at it or sends its cell's beacon, which may be any concentrator.
 
 A host is charged for its answers too, by their receiver and by the broker's guard. So it heeds only a few
@@ -200,9 +200,9 @@ class Contact:
         self._call_back()
 
     def may_have_left(self) -> None:
-        """One of the host's connections to a broker has ended."""
-        if self.answered:
-            self._doubt_in(_QUIET_S)
+        """One of the host's connections to a broker has ended. It may have a newer one."""
+        self._say(KNOCK)
+        self._doubt_in(_QUIET_S)
 
     def speak_first(self) -> None:
         """This node has just connected to a broker."""

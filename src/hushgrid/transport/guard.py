@@ -18,7 +18,7 @@ from then on puts that one first.
 A server that reloads goes back to the list in its config. So the guard keeps that file up to date, and tells
 the server again whenever it lets in a user that it was told to refuse.
 
-It also tells each coordinator which hosts have left. Nobody else may learn when a home is away.
+It also tells those who run cells which hosts have left. Nobody else may learn when a home is away.
 """
 
 import asyncio
@@ -49,7 +49,7 @@ from hushgrid.fleet.broker_access import (
     subject,
 )
 from hushgrid.fleet.broker_servers import GUARD_KEY_FILE
-from hushgrid.fleet.names import Peer, peer_name
+from hushgrid.fleet.names import Peer, Role, peer_name
 from hushgrid.system import tcp
 from hushgrid.transport.beacon import LEFT
 from hushgrid.transport.budget import Offence
@@ -87,6 +87,7 @@ _ORDERS = {
 }
 """By a list's order: the limit of one home, and about what a connection adds to that total in a clearing."""
 _REPLIES = "guard"
+_RUNNERS: tuple[Role, ...] = ("coordinator", "concentrator")
 
 log = logging.getLogger(__name__)
 
@@ -400,8 +401,10 @@ class Guard:
 
     def _tell_who_left(self) -> None:
         left = [self._left.pop() for _ in range(min(len(self._left), _LEFT_AT_ONCE))]
-        for number in {tags["coordinator"] for tags in self._tags.values() if "coordinator" in tags}:
-            inbox = subject(GUARD, peer_name(Peer("coordinator", number)))
+        for peer in {
+            Peer(role, tags[role]) for tags in self._tags.values() for role in _RUNNERS if role in tags
+        }:
+            inbox = subject(GUARD, peer_name(peer))
             self._fleet.publish(inbox.encode(), LEFT + json.dumps(left).encode())
 
     def _ask(self, subject: str, request: dict[str, Any]) -> None:

@@ -99,6 +99,7 @@ class Pairs:
         return route._replace(
             sound_at=min(route.sound_at, links.outbox.congested_since()),
             is_cut=route.is_cut or links.keeps_losing_its_broker,
+            hung_up_at=links.whereabouts.hung_up_at,
         )
 
     def is_congested(self, host: Peer) -> bool:
@@ -190,13 +191,7 @@ class Pairs:
             self._watches.pop(unwanted).close()
         for addresses, cell in first_cells.items() - self._watches.keys():
             keys = partial(credentials, self._config.keys)
-            self._watches[addresses, cell] = BrokerWatch(
-                self._loop, addresses, cell, keys, new_feed, self._hear_left
-            )
-
-    def _hear_left(self, hosts: list[int]) -> None:
-        for links in self._links.values():
-            links.may_have_left(hosts)
+            self._watches[addresses, cell] = BrokerWatch(self._loop, addresses, cell, keys, new_feed)
 
 
 class _PairEvents:

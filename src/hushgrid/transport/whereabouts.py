@@ -56,6 +56,8 @@ class Whereabouts:
         """Of the hosts at each broker, until that changes."""
         self.exodus = defaultdict[str, Exodus](lambda: Exodus(set()))
         """By broker. Whoever finds that one works deletes its entry."""
+        self.hung_up_at: dict[int, float] = {}
+        """As in `Route`."""
 
     def note_move(self, host: int, move: Move, now: float, brokers: Collection[str]) -> None:
         """A host may know the `brokers` by other addresses. Then it is taken to have stayed."""

@@ -6,6 +6,8 @@ sound. So no fault of a server ages a host.
 A host that answers after a long silence shows that the others may be slow too. Their silence then counts
 from that answer, unless as long again goes by. Hosts that are *down* have had the longest wait, and hold up
 nobody. Only a *wave* of them coming back puts the rest in doubt again.
+
+A few hosts are *always late*. Their late answers show nothing of the others, and they get longer themselves.
 """
 
 import math
@@ -81,6 +83,9 @@ class Absences:
         """By host: the intervals that have lately gone on without it, although it did not crash."""
         self._begun_again: set[int] = set()
         """Those whose silence has begun again in this interval. That is once, or one could hold it up."""
+        self._late: set[int] = set()
+        self._were_late: set[int] = set()
+        """Those that have answered late in this interval, and in the last one."""
         self._weights: list[float] = []
         self._homes = 0.0
         self._listened_s = 0.0
@@ -114,6 +119,7 @@ class Absences:
         }
         self.lost.clear()
         self._begun_again.clear()
+        self._late, self._were_late = set(), self._late
 
     def _renumber(self, cell: Fleet) -> None:
         numbers = self.cell.host_numbers if self.cell else ()
@@ -121,7 +127,10 @@ class Absences:
         self._rows = {own[host]: row for host, row in self._rows.items() if host in own}
         self._misses = {own[host]: each for host, each in self._misses.items() if host in own}
         self.lost = Counter({own[host]: plans for host, plans in self.lost.items() if host in own})
-        self._begun_again = {own[host] for host in self._begun_again if host in own}
+        self._begun_again, self._late, self._were_late = (
+            {own[host] for host in hosts if host in own}
+            for hosts in (self._begun_again, self._late, self._were_late)
+        )
         self.cell, self._weights, self._homes = cell, _weights_of(cell), cell.home_count
 
     # The evidence.
@@ -224,7 +233,9 @@ class Absences:
         if row.is_down:
             self._note_a_return(host)
         elif (silent_s := min(now_s, row.ready_at_s) - row.since_s) >= waits.short_s:
-            self._answered_at_s, self._calm_at_s = now_s, max(self._calm_at_s, now_s + silent_s)
+            if not self._is_always_late(host):
+                self._answered_at_s, self._calm_at_s = now_s, max(self._calm_at_s, now_s + silent_s)
+            self._late.add(host)
 
     def _note_a_return(self, host: int) -> None:
         now_s, returns = self._listened_s, self._returns
@@ -237,16 +248,44 @@ class Absences:
 
     # What follows from it.
 
-    def in_doubt(self, missing: Iterable[int]) -> set[int]:
-        """Takes all the hosts that the cell lacks. One that it knows nothing of is in doubt."""
-        is_a_wave, judged = self.is_a_wave, {}
+    def in_doubt(self, missing: Iterable[int], among: int = 0) -> set[int]:
+        """Takes all the hosts that the cell lacks. The leader may judge them `among` the fleet's homes."""
+        return doubt.in_doubt(self._judged(missing), doubt.borrowed(self._homes, among), self._waits)
+
+    def doubts(self, missing: Iterable[int]) -> m.Doubts:
+        return doubt.weigh(self._judged(missing).values(), self._waits)
+
+    def _judged(self, missing: Iterable[int]) -> dict[int, Missing]:
+        """A host that it knows nothing of is in doubt."""
+        is_a_wave, judged, hung_up = self.is_a_wave, {}, None
         for host in missing:
             row = self._rows.get(host)
             if row is None or (is_a_wave and row.is_down and not row.has_restarted):
                 judged[host] = Missing(0.0, self._weights[host], math.inf)
             elif not row.is_down:
-                judged[host] = Missing(self._silent_s(row), self._weights[host], self._least_s(host, row))
-        return doubt.in_doubt(judged, self._homes, self._waits)
+                hung_up = self._hung_up() if hung_up is None else hung_up
+                is_back = row.ready_at_s < math.inf
+                judged[host] = Missing(
+                    self._silent_s(row),
+                    self._weights[host],
+                    self._least_s(host, row),
+                    has_hung_up=host in hung_up and not is_back,
+                    is_back=is_back,
+                )
+        return judged
+
+    def _hung_up(self) -> set[int | None]:
+        """Returns those that have had the usual wait to dial again. A late answer gives them that anew."""
+        if not self.is_calm and self._listened_s < self._answered_at_s + self._waits.usual_s:
+            return set()
+        route = self._route()
+        by_at = min(self._now(), route.sound_at) - self._waits.usual_s
+        return {self._own(number) for number, at in route.hung_up_at.items() if at <= by_at}
+
+    @property
+    def is_calm(self) -> bool:
+        """No late answer shows that the missing may be only slow."""
+        return self._listened_s >= self._calm_at_s
 
     @property
     def is_a_wave(self) -> bool:
@@ -258,17 +297,22 @@ class Absences:
         return {host for host, row in waited_for if not row.was_heard and row.ready_at_s == math.inf}
 
     def lately_slow(self) -> set[int]:
-        """Returns the hosts that a pass has lately gone on without."""
-        return {*self._misses, *self.lost}
+        """Returns the hosts that a pass has lately gone on without, or that are always late."""
+        return {*self._misses, *self.lost, *filter(self._is_always_late, self._late | self._were_late)}
+
+    def _is_always_late(self, host: int) -> bool:
+        most = doubt.BY_CHANCE * len(self._weights)
+        return len(self._late) <= most and (
+            host in self._late or (host in self._were_late and len(self._were_late) <= most)
+        )
 
     def _times_missed(self, host: int) -> int:
         return self._misses[host].times if host in self._misses else 0
 
     def _silent_s(self, row: _Row) -> float:
-        now_s = self._listened_s
         if row.ready_at_s < math.inf:
             return row.ready_at_s - row.since_s
-        return now_s - max(row.since_s, self._answered_at_s if now_s < self._calm_at_s else -math.inf)
+        return self._listened_s - max(row.since_s, -math.inf if self.is_calm else self._answered_at_s)
 
     def _least_s(self, host: int, row: _Row) -> float:
         """A host that was lately left out gets longer, so that none is left out again and again."""
@@ -283,7 +327,9 @@ class Absences:
             return waits.long_s
         if homes > 1 or misses == 1:
             return waits.usual_s
-        return waits.short_s if row.ready_at_s == math.inf else 0.0
+        if row.is_out or row.ready_at_s < math.inf:
+            return 0.0
+        return waits.usual_s if self._is_always_late(host) else waits.short_s
 
     def _moves_the_price(self, host: int) -> bool:
         """A host is silent while it saves a directory, and all of a cell's may be doing that."""

@@ -10,8 +10,6 @@ from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
 
-from msgspec.structs import replace
-
 from hushgrid.fleet.fleet import Fleet, runs_of_ascending
 from hushgrid.fleet.names import Peer
 from hushgrid.fleet.wiring import peers
@@ -175,7 +173,7 @@ class Cell:
     def tick(self) -> bool:
         """Returns whether it has just got a reply."""
         self._attendance.tick()
-        if self._context.now() - self._tended_at >= timeouts.LEADER_TICK_S:
+        if is_due := self._context.now() - self._tended_at >= timeouts.LEADER_TICK_S:
             self._tended_at = self._context.now()
             self._attendance.absences.tick()
             self._tend()
@@ -183,19 +181,15 @@ class Cell:
             self._summing.tick()
             if self._work is None:
                 self._summing.plan_ahead()
-                self._mind_a_wave(self._summing)
+                if is_due and isinstance(last := self._reply, m.Summed):
+                    self._reply = self._summing.up_to_date(last)
+                    return self._reply != last
         if self._work is None or self._attendance.has_just_woken() or (reply := advance(self._work)) is None:
             return False
         self._reply, self._work = reply, None
         if self._is_stirred or isinstance(reply, m.Delivered):  # the next record says who has not acted
             self._health = None
         return True
-
-    def _mind_a_wave(self, summing: CellSumming) -> None:
-        """Many of the hosts that its total lacks may come back while the leader still waits for another."""
-        reply = self._reply
-        if isinstance(reply, m.Summed) and not reply.in_doubt and self._attendance.absences.is_a_wave:
-            self._reply = replace(reply, in_doubt=summing.hosts_in_doubt())
 
     @property
     def is_clearing(self) -> bool:

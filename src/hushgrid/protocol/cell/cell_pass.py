@@ -82,8 +82,9 @@ class CellPass:
         on_loss: Callable[[int, m.Complaint], None],
         is_saving: Callable[[int], bool],
         times: PassTimes,
+        among: int,
     ) -> None:
-        """The hosts that are `not_ready` could have had a place in the plan."""
+        """The hosts that are `not_ready` could have had a place in the plan. `among` is as in `Sum`."""
         self.setting = setting
         self.present = set(setting.hosts)
         self.lost: set[int] = set()
@@ -99,6 +100,8 @@ class CellPass:
         self._roster = roster
         self._absences = absences
         self._not_ready = not_ready
+        self._among = among if setting.hosts.isdisjoint(absences.lost) else 0
+        """No host is left out early twice."""
         self._on_loss = on_loss
         self._is_saving = is_saving
         self._times = times
@@ -223,7 +226,8 @@ class CellPass:
         absences.follow("pass", owing)
         absences.follow("echo", self._debtors.doubted - echoed)
         absences.note_at_work(at_work := {host for host, why in absent.items() if why == "overdue"})
-        in_doubt = absences.in_doubt(owing | self.missing) if absent else set()
+        among = self._among if absences.is_calm else 0
+        in_doubt = absences.in_doubt(owing | self.missing, among) if absent else set()
         if is_a_crowd(len(at_work), len(self.present)):  # a new plan would only begin their work again
             in_doubt |= at_work
         self.is_held_up = not in_doubt.isdisjoint(absent) or self._debtors.clock.outage_s > timeouts.CROWD_S
@@ -273,16 +277,17 @@ class CellPass:
             due = tally.owing_branch.difference(roles[host].parent for host in owing & tally.inside)
             if self._context.now() >= self._sounded_at + timeouts.A_HOMES_SILENCE:
                 self._sounded_at = self._context.now()
-                self._debtors.doubt(self._soon_to_owe(owing) - due - owing)
+                self._debtors.doubt(self._soon_to_owe() - due - owing)
         owing.update(tally.owing_row, tally.owing_keys, tally.owing_cuts)
         self._debtors.expect(due - self._owing_branch - owing)
         self._owing_branch = due
         owing |= due
         return owing.union(examination.owing_evidence, examination.owing_seeds) if examination else owing
 
-    def _soon_to_owe(self, without_a_bid: set[int]) -> set[int]:
-        """Returns the roots. Once a few hosts hold up the pass, it adds those that would owe their keys."""
-        few = without_a_bid if self.is_held_up and len(without_a_bid) <= HOSTS_A_ROUND else ()
+    def _soon_to_owe(self) -> set[int]:
+        """Returns the roots. While only a few hosts are silent, it adds those that would owe their keys."""
+        silent = self._debtors.suspects
+        few = silent if len(silent) <= HOSTS_A_ROUND and not self.setting.is_a_look else ()
         return self.tally.owing_branch | (
             self.present & set().union(*map(self.setting.plan.neighbours_of, few))
         )

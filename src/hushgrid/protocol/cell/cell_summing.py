@@ -10,6 +10,7 @@ from collections.abc import Callable
 from functools import partial
 
 import numpy as np
+from msgspec.structs import replace
 
 from hushgrid.consensus.members import members_of
 from hushgrid.fleet.fleet import Fleet
@@ -74,6 +75,7 @@ class CellSumming:
         self._is_saving = is_saving
         self._cannot_join = cannot_join
         self._awaits_the_missing = False
+        self._among = 0
         self._followed_at = -math.inf
         self._gossip: CellGossip | None = None
         self._announce: m.Announce | None = None
@@ -134,6 +136,7 @@ class CellSumming:
         """`offset_s` is that of the market's time, in which the request is dated."""
         began_at = self._context.now()
         self.roster.obey(request)
+        self._among = request.among
         if not (is_asked_again := request.announce == self._announce):
             self._announce, self._again = request.announce, Resend()
             self.current = self._result = self._best = None
@@ -181,7 +184,7 @@ class CellSumming:
             yield from self.planner.prepare()
             self._follow_the_preparation()
             self._awaits_the_missing = not request.prompt_only and bool(
-                self._absences.in_doubt(self._not_ready())
+                self._absences.in_doubt(self._not_ready(), self._among)
             )
             if not self._awaits_the_missing:
                 return
@@ -227,6 +230,7 @@ class CellSumming:
             weakly(self._note_a_loss),
             self._is_saving,
             self._times,
+            self._among,
         )
         self._attendance.expect_an_answer()
         self._result = result = yield from played.run(is_the_last)
@@ -262,11 +266,24 @@ class CellSumming:
         """Returns how many of the hosts that its answer lacks may be healthy."""
         self._follow_the_preparation()
         if self.current is None or not isinstance(self._result, m.CellTotal):
-            return len(self.planner.ready() | self._absences.in_doubt(self._not_ready()))
+            return len(self.planner.ready() | self._absences.in_doubt(self._not_ready(), self._among))
         return len(self._in_doubt_without(self.current))
 
     def _in_doubt_without(self, played: CellPass) -> set[int]:
-        return self._absences.in_doubt(played.missing & self.roster.hosts())
+        return self._absences.in_doubt(played.missing & self.roster.hosts(), self._among)
+
+    def _doubts(self) -> m.Doubts:
+        if not self._among:
+            return m.Doubts()
+        has_a_total = self.current and isinstance(self._result, m.CellTotal)
+        missing = self.current.missing if self.current and has_a_total else self._not_ready()
+        return self._absences.doubts(missing & self.roster.hosts())
+
+    def up_to_date(self, summed: m.Summed) -> m.Summed:
+        """While the leader waits, the silent age, and some of those that the total lacks may come back."""
+        if not summed.in_doubt and self._absences.is_a_wave:
+            summed = replace(summed, in_doubt=self.hosts_in_doubt())
+        return replace(summed, doubts=self._doubts()) if summed.doubts != m.Doubts() else summed
 
     def _with_another_token(self) -> int:
         """A generator counts as the whole fleet, since the answer would be false without it."""
@@ -289,4 +306,5 @@ class CellSumming:
             liars={self.fleet.host_numbers[h]: why for h, why in complaints.items() if why in m.PROVEN},
             times=self._times.report(),
             in_doubt=self.hosts_in_doubt(),
+            doubts=self._doubts(),
         )

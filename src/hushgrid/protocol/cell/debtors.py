@@ -67,6 +67,11 @@ class Debtors:
     def doubted(self) -> Set[int]:
         return self._doubts.keys()
 
+    @property
+    def suspects(self) -> set[int]:
+        """Returns those that have left their first asks unanswered, and are still waited for."""
+        return {host for host in self._suspects if host in self._debts or host in self._doubts}
+
     def have_been_asked(self, hosts: Iterable[int], crowd: Iterable[int] = ()) -> None:
         """Both have been told what they owe in some other way."""
         self._debts |= dict.fromkeys(hosts, self._new_debt())

@@ -1,19 +1,24 @@
 """The rule that says which missing hosts may still be healthy. It is made of pure functions.
 
 A host that has just died looks like one that is slow. So a missing host is *in doubt* until it has been
-silent for long enough, and a cell gives no total while any is. The more that is missing, the longer that
+silent for long enough, and nothing is opened while any is. The more that the fleet lacks, the longer that
 takes, since the more it could move the price. docs/waiting.md has an example.
 """
 
-from collections.abc import Mapping
-from typing import NamedTuple
+from collections.abc import Collection, Iterable, Mapping
+from typing import Literal, NamedTuple
+
+from msgspec.structs import astuple
 
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.messages import Doubts
 
 MAY_BE_LEFT_OUT = 0.005
 """Promise 5 allows this share of the healthy homes, and no more."""
 HARDLY_MATTER = 0.001
 """So small a share of the homes moves the price by less than its tolerance."""
+BY_CHANCE = 0.02
+"""Any more of one cell's homes probably share a cause."""
 
 
 class Waits(NamedTuple):
@@ -41,18 +46,52 @@ class Missing(NamedTuple):
     """How many usual homes it weighs."""
     least_s: float
     """It is in doubt for so long, however few others are missing."""
+    has_hung_up: bool = False
+    """Its connection has closed, and it has had the time to dial again."""
+    is_back: bool = False
+    """It is ready again, too late for the plan."""
 
 
-def in_doubt(missing: Mapping[int, Missing], among: float, waits: Waits) -> set[int]:
-    """Takes all the hosts that a cell lacks, and the weight of all its homes."""
+class Allowance(NamedTuple):
+    """The homes that may go after the short silence, and after the usual one."""
 
-    def silent_for_under(seconds: float) -> float:
-        return sum(each.homes for each in missing.values() if each.silent_s < seconds)
+    few: float
+    most: float
 
-    if silent_for_under(waits.long_s) > MAY_BE_LEFT_OUT * among:
-        needed_s = waits.long_s
-    elif silent_for_under(waits.usual_s) > HARDLY_MATTER * among:
-        needed_s = waits.usual_s
-    else:
-        needed_s = 0.0
+
+def allowance_of(homes: float) -> Allowance:
+    return Allowance(HARDLY_MATTER * homes, MAY_BE_LEFT_OUT * homes)
+
+
+def borrowed(cell_homes: float, fleet_homes: float) -> Allowance:
+    """A cell may go ahead as if no other lacked any home, since the leader then judges them all together."""
+    whole = allowance_of(max(cell_homes, fleet_homes))
+    return Allowance(*(min(each, BY_CHANCE * cell_homes) for each in whole))
+
+
+def weigh(missing: Collection[Missing], waits: Waits) -> Doubts:
+    lately = [each for each in missing if each.silent_s < waits.long_s]
+    unheard = [each for each in lately if not each.has_hung_up]
+    return Doubts(
+        recent=sum(each.homes for each in unheard if each.silent_s < waits.usual_s),
+        unheard=sum(each.homes for each in unheard),
+        hung_up=sum(each.homes for each in lately if each.has_hung_up),
+        back=sum(each.homes for each in lately if each.is_back),
+    )
+
+
+def add_up(doubts: Iterable[Doubts]) -> Doubts:
+    return Doubts(*map(sum, zip(*map(astuple, doubts), strict=True)))
+
+
+def wait_for(doubts: Doubts, allowance: Allowance) -> Literal["short", "usual", "long"]:
+    if max(doubts.unheard, doubts.hung_up) > allowance.most:
+        return "long"
+    return "usual" if doubts.recent > allowance.few else "short"
+
+
+def in_doubt(missing: Mapping[int, Missing], allowance: Allowance, waits: Waits) -> set[int]:
+    """Takes all the hosts that a cell lacks."""
+    wait = wait_for(weigh(missing.values(), waits), allowance)
+    needed_s = {"short": 0.0, "usual": waits.usual_s, "long": waits.long_s}[wait]
     return {host for host, each in missing.items() if each.silent_s < max(needed_s, each.least_s)}

@@ -7,10 +7,11 @@ at the deadline the record is stale. No timer is among the evidence.
 from collections.abc import Collection
 from typing import Literal, NamedTuple
 
-from hushgrid.protocol.cell.doubt import MAY_BE_LEFT_OUT
+from hushgrid.protocol.cell.doubt import MAY_BE_LEFT_OUT, add_up, allowance_of, wait_for
+from hushgrid.protocol.messages import Doubts
 
 Standing = Literal["whole", "unanswered", "in_doubt", "false", "in_an_outage"]
-"""A cell is *whole* if none of the hosts that its total lacks is in doubt. See `outages` for the last."""
+"""A cell is *whole* if it has no doubts but those that the leader adds up. See `outages` for the last."""
 Objection = Literal["deadline", "too_few_homes", "too_little_cover", "no_certificate"]
 """Each is the reason that a stale record would give."""
 
@@ -21,10 +22,14 @@ class CellEvidence(NamedTuple):
     homes: int
     """In its total."""
     without_cover: int
+    doubts: Doubts = Doubts()
 
 
-def objection(cells: Collection[CellEvidence], fewest_homes: int) -> Objection | None:
-    """Takes every cell that has an agent to take part. Returns None if their totals may be opened."""
+def objection(cells: Collection[CellEvidence], fewest_homes: int, among: int) -> Objection | None:
+    """Takes every cell that has an agent to take part, and the fleet's homes.
+
+    Returns None if their totals may be opened.
+    """
     standings = {cell.standing for cell in cells}
     lacks_generators = any(cell.has_generators and cell.standing == "in_an_outage" for cell in cells)
     if "unanswered" in standings or lacks_generators:
@@ -36,4 +41,6 @@ def objection(cells: Collection[CellEvidence], fewest_homes: int) -> Objection |
         return "no_certificate"
     if homes < fewest_homes:
         return "too_few_homes"
-    return "deadline" if "in_doubt" in standings else None
+    doubts, allowance = add_up(cell.doubts for cell in cells), allowance_of(among)
+    could_matter = wait_for(doubts, allowance) != "short" or doubts.back > allowance.few
+    return "deadline" if "in_doubt" in standings or could_matter else None

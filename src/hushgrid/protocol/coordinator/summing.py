@@ -3,6 +3,9 @@
 Each cell deals with its own hosts. The leader only asks again, and a cell then does better if it can. So a
 cell that moves, a crowd that comes back and an auditor that has lost its proofs all cost time, and no pass.
 It waits for every cell, until the deadline if need be. `opening` says when the totals will do.
+
+A cell that lacks only a few homes gives its total early, and the leader waits for the fleet's missing homes
+together. If too many of them come back meanwhile, each cell sums again, and settles its own doubts.
 """
 
 import logging
@@ -23,6 +26,7 @@ from hushgrid.proof import Commitment, Row, false_rows
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.auditor import rules
+from hushgrid.protocol.cell.doubt import allowance_of
 from hushgrid.protocol.coordinator.assignment import OWN
 from hushgrid.protocol.coordinator.cells import Cells
 from hushgrid.protocol.coordinator.election import CLEARLY_MORE
@@ -78,6 +82,7 @@ class Summing:
         self._auditor = resources.auditor
         self._fleet = gate.fleet
         self._tuning = resources.tuning
+        self._among = gate.fleet.home_count
 
     def run(self, standing: m.AuditStanding) -> Work[SealedTotals | None]:
         """Begins a pass, or asks for the totals again if the last has not been ended."""
@@ -92,16 +97,16 @@ class Summing:
         while not self._is_given_up():
             self._mind_an_outage(began_at)
             awaits_the_rest = self._awaits_the_rest()
-            if not (self._objection() or awaits_the_rest):
+            if not (self._objection(with_doubts=False) or awaits_the_rest):
                 self._resources.stopwatch.begin("checking")
                 proved = yield from self._borne_out(announce)
-                self._unproved = self.totals.keys() - proved.keys()
+                yield from self._await_the_missing({cell: total for cell, (total, _) in proved.items()})
                 if not (self._objection() or (yield from self._hold_if_thin())):
-                    return self._sealed(announce, proved)
+                    return self._sealed(announce, {cell: proved[cell] for cell in self.totals})
             self._resources.stopwatch.begin("summing")
             self._note(reason := self._objection())
             is_about_a_few = reason in ("deadline", "no_certificate") and not awaits_the_rest
-            settled = [cell for cell in self._summed if is_about_a_few and self._standing(cell) == "whole"]
+            settled = [cell for cell in self._summed if is_about_a_few and self._is_settled(cell)]
             if reason:
                 self._cells.pass_on_the_unheard(self._summed.keys() - self.totals.keys())
             yield from sleep(self._context, timeouts.SUM_AGAIN_AFTER_S)
@@ -109,6 +114,27 @@ class Summing:
                 self._ask(announce, settled)
             yield from self._await_cells()
         return None
+
+    def _await_the_missing(self, proved: dict[int, m.CellTotal]) -> Work[None]:
+        """Returns once the fleet's doubts are over, or more than waiting is needed."""
+        while True:
+            self._unproved = {cell for cell, total in self.totals.items() if total != proved.get(cell)}
+            if self._objection(with_doubts=False) or not self._objection():
+                return
+            if (
+                sum(each.doubts.back for each in self._summed.values())
+                > allowance_of(self._fleet.home_count).few
+            ):
+                self._among = 0
+                return
+            self._resources.stopwatch.begin("doubting")
+            yield from sleep(self._context, timeouts.LEADER_TICK_S)
+            self._take(self._cells.replies(m.Summed))
+
+    def _is_settled(self, cell: int) -> bool:
+        return self._standing(cell) == "whole" and bool(
+            self._among or self._summed[cell].doubts == m.Doubts()
+        )
 
     def _sealed(self, announce: m.Announce, proved: dict[int, tuple[m.CellTotal, m.CellSum]]) -> SealedTotals:
         self.reason = "deadline"
@@ -204,6 +230,7 @@ class Summing:
                     generators_out=self._gate.operator.generators_out,
                     too_late=b"" if too_late is None else to_bitmap(too_late),
                     generators_missed=missed,
+                    among=self._among,
                 )
         self._cells.ask(requests, settled)
 
@@ -301,14 +328,18 @@ class Summing:
         cells = self._summed.keys() | self._in_an_outage
         return sum(self._fleet.cell(cell).home_count - self._homes(cell) for cell in cells)
 
-    def _objection(self) -> Objection | None:
-        return objection([*map(self._evidence, self._cells.asked)], self._fewest_homes())
+    def _objection(self, with_doubts: bool = True) -> Objection | None:
+        evidence = [self._evidence(cell, with_doubts) for cell in self._cells.asked]
+        return objection(evidence, self._fewest_homes(), self._fleet.home_count)
 
-    def _evidence(self, number: int) -> CellEvidence:
+    def _evidence(self, number: int, with_doubts: bool) -> CellEvidence:
         cell, summed = self._fleet.cell(number), self._summed.get(number)
         without_cover = self._count_uncovered(number, summed) if summed else 0
         has_generators = cell.agent_count > cell.home_count
-        return CellEvidence(self._standing(number), has_generators, self._homes(number), without_cover)
+        doubts = summed.doubts if summed and with_doubts else m.Doubts()
+        return CellEvidence(
+            self._standing(number), has_generators, self._homes(number), without_cover, doubts
+        )
 
     def _standing(self, cell: int) -> Standing:
         if (summed := self._summed.get(cell)) is None:

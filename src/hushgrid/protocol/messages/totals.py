@@ -1,11 +1,15 @@
 """What the leader asks of a cell to get its total, and the answers. They travel inside `orders`."""
 
+from typing import Annotated
+
 import msgspec
 
 from hushgrid.protocol.messages.fields import BaseMessage, ByAgent, ByNumber, Count, Seconds, Word
 from hushgrid.protocol.messages.openings import Points
 from hushgrid.protocol.messages.passes import Announce, ByMember
 from hushgrid.protocol.messages.times import CellTimes
+
+Homes = Annotated[float, msgspec.Meta(ge=0)]
 
 
 class AwaitHosts(BaseMessage, frozen=True, tag="AwaitHosts"):
@@ -43,6 +47,20 @@ class Sum(BaseMessage, frozen=True, tag="Sum"):
     """Those that the last record left out."""
     prompt_only: bool = False
     """It is a look, so single homes that are far, slow or were lately waited for in vain sit out."""
+    among: Count = 0
+    """The leader adds up the `Doubts` of so many homes. With none, the cell must settle its own."""
+
+
+class Doubts(msgspec.Struct, frozen=True, array_like=True):
+    """The weights of the homes that a total lacks, and that have not had the long wait. See `cell.doubt`."""
+
+    recent: Homes = 0.0
+    """Those of the `unheard` that have not had the usual wait."""
+    unheard: Homes = 0.0
+    hung_up: Homes = 0.0
+    """Their connections have closed, and they have not dialled again."""
+    back: Homes = 0.0
+    """Those of the `unheard` that a new plan would have."""
 
 
 class CellTotal(msgspec.Struct, frozen=True, array_like=True):
@@ -86,6 +104,8 @@ class Summed(BaseMessage, frozen=True, tag="Summed"):
     times: CellTimes | None = None
     in_doubt: Count = 0
     """How many of the hosts that the total lacks may be healthy. See `cell.doubt`."""
+    doubts: Doubts = Doubts()
+    """Only if the leader adds them up. The cell repeats its answer whenever they change."""
 
 
 class RunGossip(BaseMessage, frozen=True, tag="RunGossip"):
