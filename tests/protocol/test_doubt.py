@@ -21,7 +21,7 @@ STEP_S = 0.125
 class Watch:
     def __init__(self, settings=SETTINGS):
         self.now, self.is_sound, self.missing, self.interval = 0.0, True, set(), 0
-        self.settings = settings
+        self.settings, self.hung_up_at = settings, {}
         self.table = Absences(lambda: self.now, self.route, lambda _: False)
         self.prepare()
 
@@ -30,7 +30,7 @@ class Watch:
         self.table.follow("seeds", set())
 
     def route(self):
-        return Route(self.now if self.is_sound else -math.inf, 30.0)
+        return Route(self.now if self.is_sound else -math.inf, 30.0, hung_up_at=self.hung_up_at)
 
     def lose(self, hosts):
         self.missing = self.missing | {*hosts}
@@ -238,4 +238,42 @@ def test_what_is_known_of_a_host_outlasts_a_new_directory():
     watch.table.begin(dataclasses.replace(FLEET, version=2), 0, SETTINGS)
     watch.lose([])
     watch.table.follow("seeds", set())
+    assert watch.doubt_lasts_s() == 4
+
+
+@pytest.mark.parametrize(("closed", "silent", "wait_s"), [(12, 12, 4), (12, 13, 14), (13, 0, 14)])
+def test_a_few_homes_whose_connections_have_closed_need_only_the_time_to_dial_again(closed, silent, wait_s):
+    watch = Watch()
+    watch.lose(range(closed + silent))
+    watch.hung_up_at = dict.fromkeys(range(closed), watch.now)
+    assert watch.doubt_lasts_s() == wait_s
+
+
+def test_a_late_answer_gives_those_that_time_anew():
+    watch = Watch()
+    watch.lose(range(25))
+    watch.hung_up_at = dict.fromkeys(range(12), watch.now)
+    watch.wait(3.5)
+    watch.hear([24])
+    assert watch.doubt_lasts_s() == 3.5
+
+
+@pytest.mark.parametrize(("late", "wait_s"), [(50, 0), (51, 1.5)])
+def test_a_few_homes_that_are_always_late_give_the_others_no_more_time(late, wait_s):
+    watch = Watch()
+    for dead in [], [100]:
+        watch.next_interval()
+        watch.lose([*range(late), *dead])
+        watch.wait(2)
+        watch.hear(range(late))
+    assert watch.doubt_lasts_s() == wait_s
+
+
+def test_a_home_that_was_late_in_the_last_interval_has_the_usual_wait():
+    watch = Watch()
+    watch.lose([0])
+    watch.wait(2)
+    watch.hear([0])
+    watch.next_interval()
+    watch.lose([0])
     assert watch.doubt_lasts_s() == 4

@@ -44,3 +44,18 @@ def test_a_follower_gives_up_a_dead_host_and_no_other(tmp_path, monkeypatch, hom
         kill(host)
         net.until(lambda: ("down", HOST_2) in follower.events)
         assert ("down", HOST_1) not in follower.events
+
+
+def test_whoever_runs_a_cell_knows_which_hosts_have_hung_up_and_not_dialled_again(tmp_path):
+    with closing(Brokered(tmp_path, hosts=3, agents=3)) as net:
+        runner = net.start(COORDINATOR)
+        runner.links.close()
+        runner.links = Pairs(net.loop, config_of(net.made, COORDINATOR), runner.membership, runner)
+        first, second = net.start(HOST_1), net.start(HOST_2)
+        net.until(lambda: len(runner.events) == 2 and {*runner.links.brokers().values()} == {"up"})
+        await_the_guards(net)
+        first.vanish()
+        second.vanish()
+        net.until(lambda: runner.links.route_to(0).hung_up_at.keys() == {HOST_1.number, HOST_2.number})
+        net.start(HOST_1)
+        net.until(lambda: runner.links.route_to(0).hung_up_at.keys() == {HOST_2.number})

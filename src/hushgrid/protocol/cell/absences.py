@@ -235,7 +235,8 @@ class Absences:
         elif (silent_s := min(now_s, row.ready_at_s) - row.since_s) >= waits.short_s:
             if not self._is_always_late(host):
                 self._answered_at_s, self._calm_at_s = now_s, max(self._calm_at_s, now_s + silent_s)
-            self._late.add(host)
+            if not row.is_out:
+                self._late.add(host)
 
     def _note_a_return(self, host: int) -> None:
         now_s, returns = self._listened_s, self._returns
