@@ -143,8 +143,9 @@ class Absences:
         if sound_at > self._sound_at:
             step_s, self._sound_at = sound_at - self._sound_at, sound_at
             self._listened_s += step_s if step_s <= timeouts.LONGEST_STEP_S else 0.0
+        longest_ago_s = self._listened_s - self._waits.long_s
         for host, row in self._rows.items():
-            if not row.is_down:
+            if row.since_s <= longest_ago_s and not row.is_down:
                 longest_s = self._waits.generator_s if self._moves_the_price(host) else self._waits.long_s
                 row.is_down = self._silent_s(row) >= longest_s
 
