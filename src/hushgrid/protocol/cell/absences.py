@@ -255,7 +255,7 @@ class Absences:
         return doubt.in_doubt(self._judged(missing), doubt.borrowed(self._homes, among), self._waits)
 
     def doubts(self, missing: Iterable[int]) -> m.Doubts:
-        return doubt.weigh(self._judged(missing).values(), self._waits)
+        return doubt.doubts_of(self._judged(missing), doubt.allowance_of(self._homes), self._waits)
 
     def _judged(self, missing: Iterable[int]) -> dict[int, Missing]:
         """A host that it knows nothing of is in doubt."""

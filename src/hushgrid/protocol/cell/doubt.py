@@ -8,7 +8,7 @@ takes, since the more it could move the price. docs/waiting.md has an example.
 from collections.abc import Collection, Iterable, Mapping
 from typing import Literal, NamedTuple
 
-from msgspec.structs import astuple
+from msgspec.structs import astuple, replace
 
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.messages import Doubts
@@ -65,18 +65,17 @@ def allowance_of(homes: float) -> Allowance:
 
 def borrowed(cell_homes: float, fleet_homes: float) -> Allowance:
     """A cell may go ahead as if no other lacked any home, since the leader then judges them all together."""
-    whole = allowance_of(max(cell_homes, fleet_homes))
-    return Allowance(*(min(each, BY_CHANCE * cell_homes) for each in whole))
+    shares = zip(allowance_of(cell_homes), allowance_of(fleet_homes), strict=True)
+    return Allowance(*(max(own, min(whole, BY_CHANCE * cell_homes)) for own, whole in shares))
 
 
-def weigh(missing: Collection[Missing], waits: Waits) -> Doubts:
+def _weigh(missing: Collection[Missing], waits: Waits) -> Doubts:
     lately = [each for each in missing if each.silent_s < waits.long_s]
     unheard = [each for each in lately if not each.has_hung_up]
     return Doubts(
         recent=sum(each.homes for each in unheard if each.silent_s < waits.usual_s),
         unheard=sum(each.homes for each in unheard),
         hung_up=sum(each.homes for each in lately if each.has_hung_up),
-        back=sum(each.homes for each in lately if each.is_back),
     )
 
 
@@ -92,6 +91,13 @@ def wait_for(doubts: Doubts, allowance: Allowance) -> Literal["short", "usual", 
 
 def in_doubt(missing: Mapping[int, Missing], allowance: Allowance, waits: Waits) -> set[int]:
     """Takes all the hosts that a cell lacks."""
-    wait = wait_for(weigh(missing.values(), waits), allowance)
+    wait = wait_for(_weigh(missing.values(), waits), allowance)
     needed_s = {"short": 0.0, "usual": waits.usual_s, "long": waits.long_s}[wait]
     return {host for host, each in missing.items() if each.silent_s < max(needed_s, each.least_s)}
+
+
+def doubts_of(missing: Mapping[int, Missing], own: Allowance, waits: Waits) -> Doubts:
+    """Takes all the hosts that a cell lacks, and the allowance of that cell alone."""
+    let_go_early = (missing[host] for host in in_doubt(missing, own, waits))
+    back = sum(each.homes for each in let_go_early if each.is_back)
+    return replace(_weigh(missing.values(), waits), back=back)

@@ -117,14 +117,12 @@ class Summing:
 
     def _await_the_missing(self, proved: dict[int, m.CellTotal]) -> Work[None]:
         """Returns once the fleet's doubts are over, or more than waiting is needed."""
+        allowance = allowance_of(self._fleet.home_count)
         while True:
             self._unproved = {cell for cell, total in self.totals.items() if total != proved.get(cell)}
             if self._objection(with_doubts=False) or not self._objection():
                 return
-            if (
-                sum(each.doubts.back for each in self._summed.values())
-                > allowance_of(self._fleet.home_count).few
-            ):
+            if sum(each.doubts.back for each in self._summed.values()) > allowance.few:
                 self._among = 0
                 return
             self._resources.stopwatch.begin("doubting")
@@ -132,9 +130,8 @@ class Summing:
             self._take(self._cells.replies(m.Summed))
 
     def _is_settled(self, cell: int) -> bool:
-        return self._standing(cell) == "whole" and bool(
-            self._among or self._summed[cell].doubts == m.Doubts()
-        )
+        must_settle = not self._among and self._summed[cell].doubts != m.Doubts()
+        return self._standing(cell) == "whole" and not must_settle
 
     def _sealed(self, announce: m.Announce, proved: dict[int, tuple[m.CellTotal, m.CellSum]]) -> SealedTotals:
         self.reason = "deadline"

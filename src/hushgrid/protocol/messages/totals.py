@@ -60,7 +60,7 @@ class Doubts(msgspec.Struct, frozen=True, array_like=True):
     hung_up: Homes = 0.0
     """Their connections have closed, and they have not dialled again."""
     back: Homes = 0.0
-    """Those of the `unheard` that a new plan would have."""
+    """Those of the `unheard` that are ready again, and that the cell by itself would have waited for."""
 
 
 class CellTotal(msgspec.Struct, frozen=True, array_like=True):
