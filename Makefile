@@ -10,7 +10,7 @@ export OPENBLAS_NUM_THREADS ?= 1
 PORT ?= 8470
 LINGER_S ?= 10
 
-.PHONY: install lint known-issues ocpp-peer quick test test-tools test-in-process test-processes wheel-test demo bench bench-all pin
+.PHONY: install lint known-issues ocpp-peer quick test test-tools test-in-process test-processes wheel-test demo stock-install stock-demo bench bench-all pin
 
 NATIVE := $(wildcard src/hushgrid/proof/native/*)
 
@@ -65,6 +65,13 @@ demo: install
 	$(BIN)/hushgrid scenario out/demo/scenario --homes 600 --generators 20 --intervals 6 --faults standard --price-jumps
 	$(BIN)/hushgrid run out/demo/scenario --out out/demo/run --field --http 127.0.0.1:$(PORT) --linger-s $(LINGER_S)
 	$(BIN)/hushgrid check out/demo/scenario out/demo/run
+
+# As a newcomer meets them: on the system's own Python, with nothing else on the path.
+stock-install stock-demo: stock-%:
+	PATH=/usr/bin:/bin $(MAKE) $* PYTHON=/usr/bin/python3 VENV=out/system-venv
+
+# One after the other, since the machine is busiest as the tests begin.
+stock-demo: wheel-test
 
 bench: install
 	$(BIN)/python -m benchmarks.clearing 50k

@@ -1,4 +1,4 @@
-"""A steady clock, and one etcd cluster for each worker, started by the first test that asks for it."""
+"""A steady clock, and one etcd cluster for each file, started by the first test that asks for it."""
 
 import gc
 import os
@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 import pytest
 from hypothesis import settings
+from hypothesis.internal.conjecture import providers
 
 from tests.ledger.support import Cluster
 from tests.steady_clock import sitecustomize as steady_clock
@@ -22,8 +23,14 @@ settings.load_profile("ci")  # the same examples and limits everywhere, whether 
 
 
 def pytest_collection_finish():
-    """Or each full collection of garbage would go through all the cases, and all that they import."""
-    gc.freeze()
+    _settle_what_hypothesis_draws_from()
+    gc.freeze()  # or each full collection would go through all the cases, and all that they import
+
+
+def _settle_what_hypothesis_draws_from():
+    """It draws the constants of every module in use, so its examples would depend on the tests before."""
+    constants = providers._get_local_constants()
+    providers._get_local_constants = lambda: constants
 
 
 @pytest.fixture(scope="module", autouse=True)
@@ -44,8 +51,9 @@ def _notes_stay_with_the_tests(tmp_path_factory):
         yield
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def _shared_cluster(tmp_path_factory):
+    """It ends with its file, since even an idle one takes a good part of a core."""
     cluster = Cluster(tmp_path_factory.mktemp("etcd"))
     yield cluster
     cluster.close()

@@ -1,10 +1,15 @@
 """The suite keeps its own rules, which CONTRIBUTING.md gives."""
 
 import ast
+import importlib
+import itertools
 import re
 from pathlib import Path
 
 import pytest
+from hypothesis import given, settings, strategies
+
+from tests.tiers import dealt
 
 TESTS = Path(__file__).parent
 MODULES = sorted(path for path in TESTS.rglob("*.py") if "node_modules" not in path.parts)
@@ -18,6 +23,29 @@ def test_no_module_imports_a_test_file():
         if isinstance(node, ast.Import | ast.ImportFrom) and re.search(r"\btest_", ast.unparse(node))
     ]
     assert imports == []
+
+
+def test_dealing_keeps_every_test_once():
+    for slow, rest, workers in itertools.product(range(20), range(20), range(1, 8)):
+        order = dealt([*range(slow)], [*range(slow, slow + rest)], workers)
+        assert sorted(order) == [*range(slow + rest)]
+
+
+def test_each_worker_begins_with_its_share_of_the_slow_tests():
+    assert "".join(dealt([*"ABCD"], [*"uvwxyz"], 3)) == "Cuv" + "Bwx" + "ADyz"
+
+
+def test_hypothesis_draws_alike_whatever_an_earlier_test_has_imported(tmp_path, monkeypatch):
+    def draws():
+        drawn = []
+        settings(max_examples=500)(given(strategies.integers())(lambda n: drawn.append(n)))()
+        return drawn
+
+    before = draws()
+    (tmp_path / "imported_late.py").write_text(f"NUMBERS = {[*range(-(10**6), 10**6, 10**4 + 1)]}")
+    monkeypatch.syspath_prepend(tmp_path)
+    importlib.import_module("imported_late")
+    assert draws() == before
 
 
 @pytest.fixture

@@ -1,4 +1,4 @@
-"""A pytest plugin that picks the quick tier, starts the longest files first, and checks every xfail."""
+"""A pytest plugin that picks the quick tier, starts the longest tests first, and checks every xfail."""
 
 import sys
 
@@ -36,6 +36,25 @@ def pytest_collection_modifyitems(config, items):
         config.hook.pytest_deselected(items=list(set(items) - _quick))
         items[:] = first_cases.values()
     sys.addaudithook(_refuse_processes)
+
+
+@pytest.hookimpl(specname="pytest_collection_modifyitems", trylast=True)
+def pytest_deal_the_slow_tests(config, items):
+    """Workers steal by count, so the slow tests would otherwise be left to a few of them, at the end."""
+    if hasattr(config, "workerinput") and not any(item.get_closest_marker("processes") for item in items):
+        slow = [item for item in items if item.get_closest_marker("slow")]
+        rest = [item for item in items if not item.get_closest_marker("slow")]
+        items[:] = dealt(slow, rest, config.workerinput["workercount"])
+
+
+def dealt(slow, rest, workers):
+    """Returns the order in which `--dist worksteal` starts each worker on an even share of the slow ones."""
+    order, total = [], len(slow) + len(rest)
+    for worker in range(workers):
+        own = slow[workers - 1 - worker :: workers]
+        room = (total - len(order)) // (workers - worker) - len(own)
+        order, rest = order + own + rest[:room], rest[room:]
+    return order
 
 
 @pytest.hookimpl(wrapper=True)

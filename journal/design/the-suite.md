@@ -50,6 +50,23 @@ Five stories drew the same numbers and events before and after, so no seed chang
 **Left.** A quarter of the simulator's time is a leader's idle ticks, 20 a second at 0.3 ms, with no function over 3%. A slower tick between gates would gain most of it,
 but changes the product's timing, and was not built. Openings and batches of proofs have random weights, so they can't be remembered.
 
+## A second time
+
+At 34d21b08 a run took 1,130 s: 118 s for the installs and the demo, then 1,012 s and 958 s for the two halves. We profiled one in thirty of the
+tests within a process, on eight shared cores. No function of the simulator stands out any more. A quarter of the time is sums on the curve, and a fifth is idle ticks.
+
+| where it went | change | gain by itself |
+|---|---|---|
+| The demo ran alone, and mostly waited for crashed homes | It runs beside the tests, after the wheel's test | Its time, about 80 s |
+| The `slow` tests are a tenth of the cases and two thirds of the time. Workers steal by count, so a few were left with them at the end | Each worker begins with an even share of them | Not measured by itself |
+| A worker kept its etcd cluster to the end of the run, though only eight files use one. Over 12 minutes, mostly idle, one took half a core | It ends with its file | Up to four cores, by that figure |
+
+**Not taken.** Collecting garbage takes 2.7%, and `fsync` 1%. Collection takes 35 s in each worker, half of it to rewrite assertions, but a cache has to be filled first, which takes as long.
+More workers were not tried again, since the tests with processes use one to two cores each, and the machine is full.
+
+**The same examples.** Hypothesis draws some values from the constants of every module that has been imported. So its examples depended on which tests
+a worker had run before, though its seed was fixed. The pool is now settled after collection. With 25 other seeds, all 20 such tests passed.
+
 ## The quick tier
 
 Leaving out the tests that start processes is not enough, since the rest take over two hours. Most of that is in tests with dozens
