@@ -202,6 +202,14 @@ def test_nor_after_a_boot_which_its_transaction_may_outlive(box, device, status)
     eventually(lambda: "has not told its time" in (device.port.fault or ""))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no profile suits every clock")
+def test_a_charger_whose_clock_is_right_is_steered_though_it_tells_no_time(box, device):
+    box.say("Charging")
+    eventually(lambda: device.port.fault or reading(device))
+    box.call("Heartbeat")  # answered only after a report that is under way
+    assert reading(device), device.port.fault
+
+
 def test_a_fast_charger_that_keeps_its_transaction_through_a_boot_and_tells_no_time_is_held(box, device):
     box.ahead_s = 3600
     device.port.command = sent = command(0.0)

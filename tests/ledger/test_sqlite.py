@@ -139,6 +139,17 @@ def test_a_paused_leader_is_replaced_and_finds_that_out_when_it_wakes(tmp_path):
         rival.append(chain(1)[0])
 
 
+@pytest.mark.xfail(strict=True, raises=Unavailable, reason="a paused writer keeps the file's lock")
+def test_the_successor_of_a_leader_that_is_paused_in_mid_write_can_append(tmp_path, monkeypatch):
+    monkeypatch.setattr("hushgrid.ledger.sqlite_file._BUSY_TIMEOUT_S", 0.0)
+    path, records = tmp_path / "ledger.db", chain(2)
+    with closing(SqliteLedger(path)) as successor, closing(sqlite3.connect(path)) as paused:
+        commit(successor, records[0])
+        paused.execute("BEGIN IMMEDIATE")
+        successor.append(records[1])
+        assert successor.head() == records[1]
+
+
 def test_a_holder_that_has_never_beaten_keeps_the_lead(tmp_path, monkeypatch):
     """That of 0.3.0 writes no beat, and a restore must not take the ledger from it."""
     monkeypatch.setattr("hushgrid.ledger.file_lease.time", Mock(monotonic=itertools.count().__next__))

@@ -64,6 +64,18 @@ def test_the_market_goes_on_for_as_long_as_is_allowed_though_the_auditor_restart
 
 
 @pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a small fleet has no low share")
+def test_a_small_fleet_goes_on_too(monkeypatch):
+    monkeypatch.undo()
+    cluster = town(2, auditors=1)
+    play_until(cluster, 19.99 + PERIOD_S)
+    for number in AWAY:
+        cluster.network.processes[Peer("host", number)].pause(3 * PERIOD_S)
+    cluster.network.run_until(lambda: cluster.interval == 2, 3 * PERIOD_S)
+    assert outcomes(cluster) == [("fresh", set()), ("fresh", AWAY)]
+
+
+@pytest.mark.slow
 def test_homes_whose_concentrator_has_died_are_waited_for_and_cost_no_interval_of_the_low_share():
     cluster = town(2, auditors=1)
     play_until(cluster, 19.9 + PERIOD_S)

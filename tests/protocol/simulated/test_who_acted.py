@@ -15,7 +15,7 @@ from hushgrid_testbed.scenario.markets import GENERATORS
 from hushgrid_testbed.simulator.machines import EPOCH
 from tests.protocol.simulated.cells import PERIOD_S, altering, cluster_of
 from tests.protocol.simulated.support import cluster_for, leader_of, publishing
-from tests.protocol.support import health, once_at, play_until, sending_through, steady
+from tests.protocol.support import health, once_at, outcomes, play_until, sending_through, steady
 
 HOMES = 120
 AGENTS = np.arange(GENERATORS + HOMES)
@@ -224,6 +224,27 @@ def test_a_generator_whose_host_dies_at_the_commit_is_named_at_once_and_in_the_n
     assert getattr(health(cluster), "idle_generators", None) == [0]
     cluster.run()
     assert cluster.ledger.records[1].to_json()["not_acted"] == cluster.setup.fleet.agents_of(0).tolist()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its bid is in the sum")
+def test_a_fresh_record_counts_no_host_that_has_died_since_its_bid():
+    cluster = cluster_for(steady(12, 1), timetable=Timetable(20.0, EPOCH + 1, 10.0, 1))
+    once_at(cluster, "before appending", 0, lambda: cluster.kill(cluster.hosts[0], down_s=30))
+    play_until(cluster, 19)
+    assert outcomes(cluster) != [("fresh", set())]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the leader calls the roll")
+def test_a_follower_shows_a_host_as_gone_once_the_leader_does(monkeypatch):
+    """As through a broker, no link tells of a power loss."""
+    monkeypatch.setattr("hushgrid_testbed.simulator.machines._LINK_TIMEOUT_S", 420.0)
+    cluster = cluster_for(steady(12, 2), timetable=Timetable(20.0, EPOCH + 1, 10.0, 2), coordinators=2)
+    play_until(cluster, 10)
+    cluster.kill(cluster.hosts[-1], down_s=1e6, power_loss=True)
+    play_until(cluster, 39)
+    healths = (cluster.network.processes[peer].node.node.health() for peer in cluster.coordinators)
+    is_up = {"leader" if each.leading else "follower": each.hosts[-1].state == "up" for each in healths}
+    assert is_up == {"leader": False, "follower": False}
 
 
 def test_nobody_is_named_when_all_have_acted():
