@@ -96,6 +96,14 @@ def test_a_false_proof_in_a_batch_that_went_on_unchecked_costs_only_its_own_home
     assert street.cluster.network.dropped["false_proof"] and street.problem is None
 
 
+def test_full_batches_that_have_few_proofs_are_checked_together(monkeypatch):
+    sizes, verify = [], proof_book.verify
+    monkeypatch.setattr(proof_book, "_BATCH_BYTES", 1)
+    monkeypatch.setattr(proof_book, "verify", lambda *given: sizes.append(len(given[1])) or verify(*given))
+    assert Street("cells").outcome() == (set(), {})
+    assert max(sizes) >= 8
+
+
 def test_it_cannot_spoil_another_cells_total_by_what_it_sends_the_auditor():
     street = Street("cells")
     street.alter(LIAR, m.Proofs | m.AskSeals, lambda said: [replace(said, cell=cell) for cell in range(3)])

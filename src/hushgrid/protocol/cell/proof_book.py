@@ -28,6 +28,8 @@ from hushgrid.protocol.world import Membership
 from hushgrid.system.errors import Rejected
 
 _BATCH_BYTES = 900_000
+_HOSTS_A_CHECK = 128
+"""On a long ladder a batch has few proofs, and each check has a fixed cost that is worth about 40."""
 
 _exchange_keys: WeakKeyDictionary[Fleet, list[bytes]] = WeakKeyDictionary()
 """By a cell's directory, and then by host. They can be read only while that directory is the newest."""
@@ -131,9 +133,12 @@ class ProofBook:
         return hosts
 
     def check(self) -> list[tuple[int, Member]]:
-        """Checks the oldest full batch, or else the rest. Returns the false proofs' hosts and members."""
-        if self._unchecked:
-            return self._check(self._unchecked.popleft())
+        """Checks the oldest full batches, or else the rest. Returns the false proofs' hosts and members."""
+        hosts: list[int] = []
+        while self._unchecked and len(hosts) < _HOSTS_A_CHECK:
+            hosts += self._unchecked.popleft()
+        if hosts:
+            return self._check(hosts)
         false = self._check(self._unsent)
         self._send_the_unsent()
         return false
