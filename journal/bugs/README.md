@@ -609,6 +609,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [N882](N882-one-reading-puts-panels-behind-a-meter.md) | one reading below zero put the panels behind the meter | fixed |
 | [N883](N883-an-assumed-fuse-stops-the-heating.md) | an assumed fuse stopped the car and the heating | fixed |
 | [Generator](a-generator-is-counted-before-it-gives.md) | it made room under the fuse before it gave its setpoint | fixed |
+| [Look](a-look-after-an-outage.md) | it stood for too few homes after an outage | fixed |
 | [N694](N694-a-test-called-an-event-too-late.md) | a browser test could call its event after the event's start | fixed |
 | [N920](N920-sleepers-vouch-for-each-other.md) | hosts that slept together bore out each other's old time | fixed |
 | [N922](N922-an-untimed-home-is-hurried.md) | a slow disk that hung at a leader's first gate cost its home two more intervals | fixed |

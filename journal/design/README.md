@@ -10,6 +10,7 @@ today's core. For speed, start with [where the time goes at 400,000 homes](where
 |---|---|---|
 | [One prepared pass, whose total is proved](prepared-pass.md) | Seeds before the gate, three messages after it, and one equation that proves the total | |
 | [The look](the-look.md) | A blurred pass over a tenth of the cells places the window, so the fleet is summed once | |
+| [Hard markets](hard-markets.md) | A look's margin follows its past errors. Flat markets keep their long ladders | |
 | [Fleets on large hosts](large-hosts.md) | One pass sums the whole grid, so a host that stalls is waited for once | |
 | [Lasting seeds, and the plan before the gate](lasting-seeds.md) | One `Prepare` and one `Ready` a home, with no new protocol | |
 | [Doubt](doubt.md) | Nothing is opened while a missing host may be healthy | |

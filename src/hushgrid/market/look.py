@@ -5,6 +5,11 @@ make it. Each request to the auditor is a round trip, so several prices are open
 a guess: the pass still proves it. journal/design/the-look.md measures each constant.
 """
 
+import math
+from collections import deque
+from collections.abc import Mapping
+from typing import NamedTuple
+
 import numpy as np
 
 from hushgrid.market.connection import GridBid, curve_kw
@@ -13,9 +18,13 @@ from hushgrid.market.search import Readings, Search, blur_kw, spread
 from hushgrid.market.units import Floats, Limits
 
 _REQUESTS = 2
-_MARGIN = 0.9
-"""Of the sample's weighed blur. It also covers how the sample differs from the fleet."""
+_MARGIN = 0.9  # of the sample's weighed blur
+_MARGIN_FOR_ERRORS = 5.4  # times their root mean square
 _MARGIN_FOR_THE_PROOF = 2.0  # of the fleet's blur
+_LOOKS_KEPT = 48
+_TRUE_LOOKS_ASSUMED = 2
+_MOST_ERROR = 2.0
+"""Of the weighed blur. Nobody checks a look's totals, so a false one must not count for much."""
 
 
 def ladder_of_a_look(search: Search, limits: Limits) -> Floats:
@@ -24,9 +33,42 @@ def ladder_of_a_look(search: Search, limits: Limits) -> Floats:
     return probes
 
 
+class _Look(NamedTuple):
+    read_kw: Mapping[int, float]
+    fleets_kw: Mapping[int, float]
+    """Both are by cell. The passes that follow the look fill this one in."""
+    blur_kw: float
+
+    def error_kw(self) -> float:
+        """Returns how much further it was from those passes than its blur can explain."""
+        both = self.read_kw.keys() & self.fleets_kw.keys()
+        off_kw = max((abs(self.read_kw[cell] - self.fleets_kw[cell]) for cell in both), default=0.0)
+        return min(max(0.0, off_kw - self.blur_kw), _MOST_ERROR * self.blur_kw)
+
+
+class PastLooks:
+    """A leader's recent looks. If cells differ or a few homes are huge, they show that the sample is off."""
+
+    def __init__(self) -> None:
+        self._looks: deque[_Look] = deque(maxlen=_LOOKS_KEPT)
+
+    def add(self, look: _Look) -> None:
+        self._looks.append(look)
+
+    def margin_kw(self) -> float:
+        squares = sum(look.error_kw() ** 2 for look in self._looks)
+        return _MARGIN_FOR_ERRORS * math.sqrt(squares / (len(self._looks) + _TRUE_LOOKS_ASSUMED))
+
+
 class Placing:
     def __init__(
-        self, search: Search, limits: Limits, homes: int, weight: float, connection: GridBid | None = None
+        self,
+        search: Search,
+        limits: Limits,
+        homes: int,
+        weight: float,
+        past: PastLooks,
+        connection: GridBid | None = None,
     ) -> None:
         """`homes` are those enrolled. Each home of the sample stands for `weight` homes."""
         self._search = search
@@ -34,7 +76,9 @@ class Placing:
         self._cells = np.searchsorted(self._grid, ladder_of_a_look(search, limits))
         self._connection_kw = curve_kw(connection, limits)
         self._blur_kw = weight * blur_kw(homes)
-        self._margin_kw = _MARGIN * self._blur_kw + _MARGIN_FOR_THE_PROOF * blur_kw(homes)
+        self._past = past
+        for_the_sample_kw = math.hypot(_MARGIN * self._blur_kw, past.margin_kw())
+        self._margin_kw = for_the_sample_kw + _MARGIN_FOR_THE_PROOF * blur_kw(homes)
         self._readings = Readings(len(self._grid) - 1)
         self._requests_left = _REQUESTS
 
@@ -55,3 +99,4 @@ class Placing:
 
     def move_the_window(self) -> None:
         self._search.move_by(self._readings, self._blur_kw, self._margin_kw)
+        self._past.add(_Look(self._readings.kw, self._search.blurred_kw, self._blur_kw))

@@ -117,6 +117,8 @@ class Search:
         self.window = Window(max(self.likeliest - reach, 0), min(self.likeliest + reach, self._end))
         self.coarse_cells = min(max(reach, _LEAST_COARSE_CELLS), _MOST_COARSE_CELLS)
         self.has_moved = False
+        self.blurred_kw: dict[int, float] = {}
+        """By cell, from all its passes."""
         self.begin(self.window, self._grid, 0.0, connection)
 
     def carry_on(self, earlier: "Search") -> None:
@@ -205,7 +207,7 @@ class Search:
 
     def opened_blurred(self, price: float, total_kw: float) -> None:
         cell = int(np.searchsorted(self._grid, price))
-        self._blurred.kw[cell] = total_kw + float(self._connection_kw[cell])
+        self._blurred.kw[cell] = self.blurred_kw[cell] = total_kw + float(self._connection_kw[cell])
 
     def move_window(self) -> None:
         """To between the probes that were clearly short, and clearly long, unless it is proven."""

@@ -17,7 +17,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.market.bids import Bids
 from hushgrid.market.bracket import Bracket
 from hushgrid.market.crossing import Imbalance
-from hushgrid.market.look import Placing, ladder_of_a_look
+from hushgrid.market.look import PastLooks, Placing, ladder_of_a_look
 from hushgrid.market.price_grid import price_grid
 from hushgrid.market.search import Search
 from hushgrid.market.units import MAX_AGENT_KW, Flags, Floats, Limits, most_rounding_kw
@@ -79,6 +79,8 @@ class Cleared:
     """None if passes or openings ran out."""
     schedule: Bracket | None = None
     """The newest: an earlier interval's, if this has none."""
+    past_looks: PastLooks = field(default_factory=PastLooks)
+    """The leader's, which lasts from one interval to the next."""
 
     @property
     def price(self) -> float | None:
@@ -182,11 +184,14 @@ class PlainMarket:
             fleet, replace(begun, token=secret[:16]) if len(fleet.cells) > 1 else begun, secret
         )
         cleared = Cleared(self._bids, audit.log, schedule=last.schedule if last else None)
+        if last:
+            cleared.past_looks = last.past_looks
         fall_kw = last.finding.fall_kw if last and isinstance(last.finding, Bracket) else 0.0
         search = Search(fleet.limits, len(homes), cleared.price, fall_kw)
         if looks.is_open(audit.log, fleet) and (cells := cells_to_look_at(fleet, audit.log.begun.token)):
             is_drawn = np.isin(fleet.host_cell[fleet.host], cells)  # type: ignore[index]
-            self._look(search, audit, fleet.homes & is_drawn & (draw.random(fleet.agents) < _PROMPT_SHARE))
+            sample = fleet.homes & is_drawn & (draw.random(fleet.agents) < _PROMPT_SHARE)
+            self._look(search, audit, sample, cleared.past_looks)
         victims = draw.choice(homes, round(churn * len(homes)), replace=False)
         moments = draw.uniform(0, last.seconds if last else SHARED_HOSTS.fixed_s, len(victims))
         for number in range(1, _MOST_PASSES + 1):
@@ -212,7 +217,7 @@ class PlainMarket:
             cleared.schedule = cleared.finding
         return cleared
 
-    def _look(self, search: Search, audit: "PlainAuditor", sample: Flags) -> None:
+    def _look(self, search: Search, audit: "PlainAuditor", sample: Flags, past_looks: PastLooks) -> None:
         """As `protocol.coordinator.look` does."""
         fleet, bids = self._fleet, self._bids
         weight = fleet.home_count / int(sample.sum())
@@ -221,7 +226,7 @@ class PlainMarket:
         )
         probes = ladder_of_a_look(search, fleet.limits)
         audit.begin_pass(probes, sample | fleet.generator, weight * homes_kw + generators_kw)
-        placing = Placing(search, fleet.limits, fleet.home_count, weight)
+        placing = Placing(search, fleet.limits, fleet.home_count, weight, past_looks)
         while prices := placing.next_prices(looks.MAX_OPENINGS):
             for price, total_kw in zip(prices, audit.look(prices), strict=True):
                 placing.opened(price, total_kw)

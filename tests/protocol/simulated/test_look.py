@@ -225,3 +225,14 @@ def test_a_far_host_of_many_homes_is_in_the_look(monkeypatch, caplog):
     cluster.network.extra_delay_s = {Peer("host", host): 0.15 for host in (1, 2, 11, 12)}
     assert played(cluster) == [1, 1, 1]
     assert [each.homes for each in looks_in(cluster)] == [HOMES // 2] * INTERVALS
+
+
+@pytest.mark.slow
+def test_a_look_stands_for_the_homes_that_have_come_back_since_the_last_record(monkeypatch):
+    monkeypatch.setattr(looks, "ONE_CELL_IN", 2)
+    cluster, away = cluster_of(hosts=HOMES, cells=2), [Peer("host", host) for host in range(1, HOMES, 10)]
+    for host in away:
+        cluster.network.after(1.0, lambda host=host: cluster.kill(host, down_s=PERIOD_S + 20))
+    cluster.run()
+    assert [record.homes for record in cluster.ledger.records[1:]] == [HOMES - len(away), HOMES]
+    assert [each.stands_for for each in looks_in(cluster)[1:]] == [HOMES - len(away), HOMES]

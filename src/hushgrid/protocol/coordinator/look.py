@@ -7,6 +7,7 @@ and saves nothing. If it fails or is slow, the pass goes ahead with the window a
 
 import logging
 import math
+from collections.abc import Iterable
 from typing import Literal
 
 import numpy as np
@@ -19,6 +20,7 @@ from hushgrid.market.search import Search
 from hushgrid.proof import Row
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.agent_lists import are_in
 from hushgrid.protocol.auditor import looks
 from hushgrid.protocol.coordinator.auditor_link import Refused
 from hushgrid.protocol.coordinator.cells import Cells
@@ -119,16 +121,13 @@ class Look:
 
     def _place(self, announce: m.Announce, totals: dict[int, m.CellTotal]) -> Work[Outcome]:
         """Raises `Refused`, or `Rejected` for a row of the wrong size."""
-        fleet, last, auditor = self._fleet, self._gate.previous, self._resources.auditor
+        fleet, auditor = self._fleet, self._resources.auditor
         participants, rows = self._added_up(announce, totals)
         homes = self._homes_in(totals)
-        stands_for = max(
-            homes, min(last.homes if last and last.homes else fleet.home_count, fleet.home_count)
-        )
+        stands_for = max(homes, min(self._homes_expected(totals, homes), fleet.home_count))
         plans = {cell: total.plan for cell, total in totals.items()}
-        placing = Placing(
-            self._search, fleet.limits, fleet.home_count, stands_for / homes, self._gate.operator.bid
-        )
+        sample = stands_for / homes, self._resources.past_looks
+        placing = Placing(self._search, fleet.limits, fleet.home_count, *sample, self._gate.operator.bid)
         while prices := placing.next_prices(looks.MAX_OPENINGS):
             columns = [*map(announce.probes.index, prices)]
             about = announce.interval, announce, participants, plans, stands_for
@@ -142,6 +141,15 @@ class Look:
                 placing.opened(announce.probes[column], to_kw(total // homes))
         placing.move_the_window()
         return "placed"
+
+    def _homes_expected(self, cells: Iterable[int], homes: int) -> int:
+        """Returns as many as the last record has, or more if these cells have more `homes` than they had."""
+        last = self._gate.previous
+        if not (last and last.homes and last.lists):
+            return self._fleet.home_count
+        own = np.concatenate([cell.agent_numbers[cell.homes] for cell in map(self._fleet.cell, cells)])
+        before = int(np.count_nonzero(are_in(last.lists.participants, own)))
+        return max(last.homes, last.homes * homes // max(1, before))
 
     def _added_up(self, announce: m.Announce, totals: dict[int, m.CellTotal]) -> tuple[bytes, list[Row]]:
         """Returns the packed set, and the homes' row followed by the generators'."""

@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+from hushgrid.market.look import PastLooks
 from hushgrid.market.search import Search
 from hushgrid.market.timetable import Timetable
 from hushgrid.protocol.cell.concentrator import Concentrator
@@ -43,3 +44,4 @@ class Resources:
     """Of an interval. With no period, whoever runs the market may hold a gate open."""
     searches: dict[int, Search] = field(default_factory=dict)
     """By interval, of the newest alone. A term that starts it again need not look for the price again."""
+    past_looks: PastLooks = field(default_factory=PastLooks)
