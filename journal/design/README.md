@@ -115,6 +115,7 @@ today's core. For speed, start with [where the time goes at 400,000 homes](where
 | [Useless brokers, and idle traffic](useless-brokers.md) | Beacons in place of pings | |
 | [What a home costs its brokers and its concentrator](cost-of-a-home.md) | Sparse beacons, the guard's lists, threads, and the way of a message | |
 | [Overload costs time, and does not feed itself](overload.md) | Reading before asking again, a queue for hellos, and cells by their hosts | |
+| [The work that overload makes](work-that-overload-makes.md) | Rarer echoes, scouts for a crowd, and few far hosts | |
 | [A cell that can't work where it is moves](stuck-cells.md) | The concentrator's word, and cells that are far later than the others | |
 | [A lost broker](a-lost-broker.md) | How long its cells wait for its homes | |
 | [A lost or slow concentrator](a-lost-concentrator.md) | Standbys that keep sessions, when one counts as dead, and moving cells off a slow one | |

@@ -70,6 +70,23 @@ def test_knocks_at_a_host_that_does_not_answer_grow_apart(net, monkeypatch):
     assert 5 <= [packet for _, packet in said].count(KNOCK) <= 10
 
 
+def test_a_host_of_a_large_fleet_has_long_to_answer_before_the_first_knock(net, monkeypatch):
+    monkeypatch.setattr("hushgrid.transport.contact._LATER_S_A_HOST", 1000.0)
+    server, host = net.start(COORDINATOR), net.start(HOST_0)
+    net.reaches(host, server)
+    host.vanish()
+    contact, now = server.links._contacts[HOST_0], link_clock.time.monotonic()
+    monkeypatch.setattr(link_clock, "time", SimpleNamespace(monotonic=lambda: now))
+    said, began_at = said_by(server), now
+    server.links.send(HOST_0, b"unanswered")
+    while KNOCK not in [packet for _, packet in said]:
+        server.links._client.clock.run_for(0.25)
+        now += 0.25
+        if contact.tend_at <= server.links.now():
+            contact.tend()
+    assert 30 < now - began_at < 40
+
+
 def test_a_host_that_has_changed_brokers_is_heard_as_an_echo(net):
     with ExitStack() as stack:
         server, host, heard = Host(net, stack, COORDINATOR), net.start(HOST_0), []

@@ -42,9 +42,9 @@ LONGEST_RETRY_S = FIRST_RETRY_S * RETRY_GROWTH**3  # a host stops there
 _LOOK_EVERY_S = 1.0  # at a peer for which a limit is running
 _KNOCK_AFTER = 0.75  # of `silence_s`, since a coordinator sent something that has had no answer
 _QUIET_S = 25.0  # before a coordinator knocks at a host that owes it no answer
-_GIVE_UP_AFTER = 0.5  # likewise, since it began to knock ...
-_GIVE_UP_LATER_S_A_HOST = 0.02  # ... and so much later, since a large fleet under load is slow as a whole
-_MOST_LATER_S = 60.0
+_GIVE_UP_AFTER = 0.5  # of `silence_s`, since it began to knock
+_LATER_S_A_HOST = 0.01  # both waits are so much longer, since a large fleet under load is slow as a whole
+_MOST_LATER_S = 30.0
 _UNPREPARED_IDLE_S = 2.0  # such a neighbour would not knock after a restart ...
 _UNPREPARED_HOME_IDLE_S = 60.0  # ... but with one home that costs one edge, and is cheaper than handshakes
 _STRAY_PACKET_S = 1e-4  # as CPU time, so that a stream of them gets its sender cut off
@@ -104,9 +104,9 @@ class OwnEnd(Protocol):
 
 class Contact:
     __slots__ = (
-        "_called_at", "_doubt_at", "_is_watched", "_own", "_retry_s", "_sending_limit_bytes", "_sent_at",
-        "_strays", "_subject", "_unconfirmed", "answered", "called", "is_shut_out", "limit_bytes", "peer",
-        "tend_at", "unreported_cpu_s",
+        "_called_at", "_doubt_at", "_is_watched", "_later_s", "_own", "_retry_s", "_sending_limit_bytes",
+        "_sent_at", "_strays", "_subject", "_unconfirmed", "answered", "called", "is_shut_out", "limit_bytes",
+        "peer", "tend_at", "unreported_cpu_s",
     )  # fmt: skip
 
     def __init__(self, own: OwnEnd, peer: Peer) -> None:
@@ -140,6 +140,7 @@ class Contact:
         own = self._own
         self.limit_bytes = frame_limit_bytes(own.config, own.membership, self.peer, own.me)
         self._sending_limit_bytes = frame_limit_bytes(own.config, own.membership, own.me, self.peer)
+        self._later_s = min(_LATER_S_A_HOST * own.membership.fleet.hosts, _MOST_LATER_S)
 
     def send(self, frame: bytes) -> None:
         own = self._own
@@ -152,7 +153,7 @@ class Contact:
         if session.queued_bytes > self._sending_limit_bytes + QUEUE_BYTES:
             return own.events.drop("queue_full", self.peer)
         if not session.calling:
-            self._doubt_in(_KNOCK_AFTER * own.config.limits.silence_s)
+            self._doubt_in(_KNOCK_AFTER * own.config.limits.silence_s + self._later_s)
         elif between_hosts and not (session.credential and own.keeps_calling(self.peer)):
             self._keep_from_lapsing(session)
         own.outbox.send(self._subject, session, frame)
@@ -410,8 +411,7 @@ class Contact:
 
     def _knocks_for_s(self) -> float:
         """No pass waits for this. Giving up too soon costs a slow host its pass, and a handshake."""
-        later_s = min(_GIVE_UP_LATER_S_A_HOST * self._own.membership.fleet.hosts, _MOST_LATER_S)
-        return _GIVE_UP_AFTER * self._own.config.limits.silence_s + later_s
+        return _GIVE_UP_AFTER * self._own.config.limits.silence_s + self._later_s
 
     def _tend_in(self, seconds: float) -> None:
         self.tend_at = self._own.now() + seconds

@@ -1,6 +1,9 @@
 """A cell whose homes queue for something that they share takes longer, and loses neither homes nor trees."""
 
+from collections import Counter
+
 import pytest
+from msgspec.structs import replace
 
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.jobs import NotePass, ProveBids
@@ -8,6 +11,8 @@ from tests.protocol.street import A_HOME, GENERATORS, HOMES, LEADER, Street, hom
 from tests.protocol.support import LONG_WAIT_S
 
 ALL_HOMES = range(GENERATORS, GENERATORS + HOMES)
+A_CROWD = range(GENERATORS, GENERATORS + 100)
+"""Far more homes than are asked as scouts."""
 
 
 def queued_for(seconds: float) -> Street:
@@ -22,6 +27,13 @@ def asks_in(street: Street) -> list[m.Ask]:
     asks = []
     street.alter(LEADER, m.Ask, lambda ask: asks.append(ask) or ask)
     return asks
+
+
+def sent_in(street: Street, sender=LEADER) -> Counter[type]:
+    """Returns a count by kind, which fills as the street is played."""
+    sent = Counter[type]()
+    street.alter(sender, object, lambda message: sent.update([type(message)]) or message)
+    return sent
 
 
 def in_trees(street: Street) -> set[int]:
@@ -41,6 +53,64 @@ def test_a_crowd_that_is_paying_is_not_asked_again_and_again():
     asks = asks_in(street)
     assert street.outcome().left_out == set()
     assert 0 < len(asks) < 2 * HOMES
+
+
+@pytest.mark.slow
+def test_a_crowd_that_is_at_work_for_long_gets_few_asks_and_echoes_and_keeps_its_place():
+    street = Street(homes=len(A_CROWD))
+    for home in A_CROWD:
+        street.slow_job(home, ProveBids, 20.0)
+    sent = sent_in(street)
+    assert street.outcome().left_out == set()
+    assert 20 < street.clearing_s[0] < 21.5
+    assert sent[m.Begin] < 1.1 * len(A_CROWD)
+    assert sent[m.Ask] < 8 * len(A_CROWD)
+    assert sent[m.Echo] < 50 * len(A_CROWD)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    ("senders", "kind"), [(LEADER, m.Begin), ({*A_CROWD}, m.HandIn)], ids=["begins", "bids"]
+)
+def test_a_crowd_whose_messages_were_lost_is_soon_asked_again(senders, kind):
+    street = Street(homes=len(A_CROWD))
+    network = street.cluster.network
+    street.alter(senders, kind, lambda message: None if network.now < 3.9 else message)
+    assert street.outcome().left_out == set()
+    assert street.struck >= len(A_CROWD) and street.clearing_s[0] < 2.5
+
+
+@pytest.mark.slow
+def test_homes_whose_round_trips_were_timed_in_a_queue_get_no_copies():
+    street, queued_s = Street(homes=len(A_CROWD), first_gate_s=20.0), {}
+
+    def seem_late(ready):
+        late_s = queued_s.setdefault(ready.exchange, 0.01 * len(queued_s))
+        return replace(ready, asked_at=ready.asked_at - late_s)
+
+    street.alter({*A_CROWD}, m.Ready, seem_late)
+    sent = sent_in(street)
+    assert street.outcome().left_out == set()
+    assert sent[m.Begin] < 1.2 * len(A_CROWD)
+    assert sent[m.Commit] < 1.6 * len(A_CROWD)
+
+
+@pytest.mark.slow
+def test_a_long_wait_for_one_dead_home_takes_few_echoes():
+    street = Street(homes=len(A_CROWD))
+    street.silence_at_the_gate(A_HOME)
+    rounds = set()
+    street.alter(LEADER, m.Echo, lambda echo: rounds.add(echo.number) or echo)
+    assert street.outcome(A_HOME).left_out == {A_HOME}
+    assert street.clearing_s[0] > 4 and len(rounds) < 40 + 3 * street.clearing_s[0]
+
+
+def test_homes_in_their_first_pass_do_not_ask_for_the_auditors_head():
+    street, in_the_pass = queued_for(12.0), []
+    street.alter(LEADER, m.SignedHead, lambda _: None)
+    street.alter("host", m.AskHead, lambda ask: in_the_pass.append(bool(street.begun)) or ask)
+    assert street.outcome().left_out == set()
+    assert 0 < len(in_the_pass) > 10 * sum(in_the_pass)
 
 
 def test_a_fifth_of_the_homes_may_be_at_work_for_far_longer_than_one_may():

@@ -25,6 +25,7 @@ from hushgrid.protocol.cell.masses import Chains, MassesToSpread
 from hushgrid.protocol.cell.proof_book import newest_cell
 from hushgrid.protocol.cell.roster import Roster
 from hushgrid.protocol.cell.step_poll import StepPoll
+from hushgrid.protocol.cell.trips import far_among
 from hushgrid.protocol.cell.waiting import Waiting
 from hushgrid.protocol.liars import name_a_liar
 from hushgrid.protocol.releases import can_join
@@ -590,8 +591,7 @@ class Cell:
     def _far(self, summing: CellSumming) -> dict[int, float]:
         """Returns, by host that is far, how much longer its round trip is than the usual one."""
         trips_s, numbers = summing.planner.preparation.extra_trips_s(), summing.fleet.host_numbers
-        most_s = timeouts.A_HOMES_WORK_S
-        return {numbers[host]: min(s, most_s) for host, s in trips_s.items() if s > timeouts.PROMPT_S}
+        return {numbers[host]: min(trips_s[host], timeouts.A_HOMES_WORK_S) for host in far_among(trips_s)}
 
     def _chains(self, cell: Fleet, played: CellPass) -> Chains:
         numbers, roles = cell.host_numbers, played.setting.plan.roles

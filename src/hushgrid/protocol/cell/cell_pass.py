@@ -30,6 +30,7 @@ from hushgrid.protocol.cell.pass_times import Owed, PassTimes
 from hushgrid.protocol.cell.patience import USUAL, Pace, is_a_crowd, weight_of
 from hushgrid.protocol.cell.proof_book import ProofBook, SealsOfASet
 from hushgrid.protocol.cell.roster import Roster
+from hushgrid.protocol.cell.trips import far_among
 from hushgrid.protocol.signing import is_signed_branch, was_signed_branch
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.work import Work
@@ -111,7 +112,8 @@ class CellPass:
         self._debtors = Debtors(
             context, self._fleet, setting.pace.spare_s, weakly(self.patience), weakly(self._suspect)
         )
-        self._near = [host for host in sorted(setting.hosts) if not self._is_far(host)]
+        self._far = far_among(setting.extra_trips_s)
+        self._near = sorted(setting.hosts - self._far)
         self._has_most_bids = False
         self._owing_branch: set[int] = set()
         """The roots whose children have had their turn."""
@@ -230,7 +232,7 @@ class CellPass:
         in_doubt = absences.in_doubt(owing | self.missing, among) if absent else set()
         if is_a_crowd(len(at_work), len(self.present)):  # a new plan would only begin their work again
             in_doubt |= at_work
-        self.is_held_up = not in_doubt.isdisjoint(absent) or self._debtors.clock.outage_s > timeouts.CROWD_S
+        self.is_held_up = not in_doubt.isdisjoint(absent) or self._debtors.is_held_up
         return sorted(absent.keys() - in_doubt)
 
     def _has_lost_too_many(self, is_the_last: bool) -> bool:
@@ -271,11 +273,11 @@ class CellPass:
         owing = self.present - self.book.members.keys()
         due: set[int] = set()
         self._has_most_bids = turnout(len(owing), len(self.present)) is Turnout.NEARLY_ALL
-        if self._has_most_bids:
+        if self._has_most_bids and not self._debtors.crowd.is_slow:
             self._times.reach("most_bids_s")
             roles = self.setting.plan.roles
             due = tally.owing_branch.difference(roles[host].parent for host in owing & tally.inside)
-            if self._context.now() >= self._sounded_at + timeouts.A_HOMES_SILENCE:
+            if self._context.now() >= self._sounded_at + timeouts.A_HOMES_SILENCE + 4 * self._debtors.queue_s:
                 self._sounded_at = self._context.now()
                 self._debtors.doubt(self._soon_to_owe() - due - owing)
         owing.update(tally.owing_row, tally.owing_keys, tally.owing_cuts)
@@ -303,7 +305,8 @@ class CellPass:
         return "evidence" if self._examination else "branch"
 
     def _ask(self, hosts: list[int]) -> None:
-        self._begin(sorted(self._not_begun.intersection(hosts)))
+        """A scout gets no second `Begin`, or it would be at work when the rest of its crowd is not."""
+        self._begin(sorted(self._not_begun.intersection(hosts) - self._debtors.crowd.hosts))
         tally, cuts, examination = self.tally, self.tally.owing_cuts, self._examination
         evidence, seeds = (examination.owing_evidence, examination.owing_seeds) if examination else ((), {})
         for host in hosts:
@@ -326,7 +329,7 @@ class CellPass:
     def _suspect(self, host: int) -> list[int]:
         """Returns its neighbours. The far ones are asked for their keys now, which saves their round trip."""
         neighbours = self.setting.plan.neighbours_of(host)
-        for far in filter(self._is_far, neighbours):
+        for far in filter(self._far.__contains__, neighbours):
             if self.tally.spend(far, host):
                 ask = m.Ask(self.book.plan, self._heard.get(far, 0), keys=[host])
                 self._context.send(peers(self._fleet, [far, far]), ask)
@@ -335,7 +338,7 @@ class CellPass:
     def _is_worth_a_copy(self, host: int) -> bool:
         """A host sends a thing twice if the cell claims to have heard its next `HandIn`."""
         sending_s = 3 * self.book.context.probes * timeouts.SENDING_S_A_PROBE
-        return self._is_far(host) and sending_s < self.setting.extra_trips_s[host]
+        return host in self._far and sending_s < self.setting.extra_trips_s[host]
 
     def _begin(self, hosts: list[int]) -> None:
         setting = self.setting
@@ -347,15 +350,12 @@ class CellPass:
 
     def _in_order_of_beginning(self) -> list[int]:
         """Far hosts are first, and twice, since a loss costs them most. Each tree's hosts are together."""
-        roles, far = self.setting.plan.roles, sorted(filter(self._is_far, self.present))
+        roles, far = self.setting.plan.roles, sorted(self._far & self.present)
 
         def root_of(host: int) -> int:
             return host if (role := roles.get(host)) is None or role.parent is None else role.parent
 
         return [*far, *far, *sorted(self._near, key=root_of)]
-
-    def _is_far(self, host: int) -> bool:
-        return self.setting.extra_trips_s[host] > timeouts.PROMPT_S
 
     def patience(self, host: int) -> Patience:
         tally = self.tally
@@ -419,6 +419,7 @@ class CellPass:
             case "not_begun" | "not_caught_up":
                 self._not_begun.add(host)
                 self._debtors.hear(host)
+                self._debtors.crowd.hear(host, is_at_work=False)
                 if reason == "not_caught_up":
                     self.behind.add(host)
                 elif host not in self.behind:  # its time for work runs, and it can't start without a `Begin`
@@ -459,6 +460,7 @@ class CellPass:
                 examination.take_seed(host, edge, seed)
         has_paid = self._things_held() > held and host in self.book.members
         self._debtors.hear(host, has_paid)
+        self._debtors.crowd.hear(host, is_at_work=not one_was_lost)
         if one_was_lost:
             self._debtors.ask_at_once(host)
         if has_paid:

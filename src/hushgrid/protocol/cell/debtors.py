@@ -4,8 +4,7 @@ A host that owes nothing yet may be *doubted*: it has missed an echo, or a neigh
 its keys. It gets echoes until it answers, and its silence counts from now if it comes to owe anything. So the
 dead are timed together, and not one after another.
 
-A *crowd* that has been told what it owes is probably in a queue, which asks would lengthen. So its debts
-begin only once nearly all of it has paid, or it has stopped paying.
+The debts of a `Crowd` begin only once it has broken up. Once it is slow, all other debtors join it.
 """
 
 import math
@@ -16,10 +15,13 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell import closing
-from hushgrid.protocol.cell.closing import Clock, Debt, Patience, Turnout, Verdict
-from hushgrid.protocol.cell.echoes import Echoes
+from hushgrid.protocol.cell.closing import Clock, Debt, Patience, Verdict
+from hushgrid.protocol.cell.crowd import Crowd
+from hushgrid.protocol.cell.echoes import HOSTS_A_ROUND, Echoes
 from hushgrid.protocol.step import Context
 from hushgrid.protocol.timeouts import TICK_S
+
+_USUAL_TRIP = 2  # ticks
 
 
 class Review(NamedTuple):
@@ -48,14 +50,11 @@ class Debtors:
         self._echoes = Echoes(context, fleet)
         self._debts: dict[int, Debt] = {}
         self._doubts: dict[int, Debt] = {}
-        self._crowd: set[int] = set()
-        self._crowd_size = self._crowd_left = 0
-        self._crowd_moved_at = -math.inf
+        self.crowd = Crowd(context, (), spare_s)
         self._suspects: set[int] = set()
         """The silent hosts whose neighbours have been doubted."""
         self._absent: dict[int, Verdict] = {}
-        self._stepped_at = self._echoed_at = -math.inf
-        self._no_news_s = 0.0
+        self._stepped_at = -math.inf
         self._late_s = 0.0
         """The next step makes up for that."""
 
@@ -72,11 +71,20 @@ class Debtors:
         """Returns those that have left their first asks unanswered, and are still waited for."""
         return {host for host in self._suspects if host in self._debts or host in self._doubts}
 
+    @property
+    def is_held_up(self) -> bool:
+        """Whether a crowd is taking long, or most hosts are silent."""
+        return self.crowd.is_slow or self.clock.outage_s > timeouts.CROWD_S
+
+    @property
+    def queue_s(self) -> float:
+        """How much longer than usual echoes now take. No ask is repeated sooner."""
+        return TICK_S * max(0, self._echoes.trip - _USUAL_TRIP)
+
     def have_been_asked(self, hosts: Iterable[int], crowd: Iterable[int] = ()) -> None:
         """Both have been told what they owe in some other way."""
         self._debts |= dict.fromkeys(hosts, self._new_debt())
-        self._crowd = set(crowd)
-        self._crowd_size, self._crowd_left = len(self._crowd), len(self._crowd) + 1
+        self.crowd = Crowd(self._context, crowd, self.spare_s)
 
     def expect(self, hosts: Iterable[int]) -> None:
         """They owe something that they will give unasked if they can, so they are left for a moment."""
@@ -90,7 +98,7 @@ class Debtors:
         """If it has paid anything, whatever it still owes is a new debt. If not, it is at work."""
         self._doubts.pop(host, None)
         if has_paid:
-            self._crowd.discard(host)
+            self.crowd.hosts.discard(host)
         if (debt := self._debts.pop(host, None)) and not has_paid:
             clock = self.clock
             pause_s = closing.pause_s(0, clock.counted_s - debt.since_s, self._patience(host))
@@ -114,7 +122,7 @@ class Debtors:
 
     def is_new(self, host: int) -> bool:
         """Returns whether a debtor has been asked only once."""
-        return self._debts[host].asks == 1
+        return host not in self._debts or self._debts[host].asks == 1
 
     def was_silent_before(self, host: int) -> bool:
         """Returns whether its silence is older than its debt, so that paying can't be the cause."""
@@ -133,10 +141,13 @@ class Debtors:
 
         Echoes go to the `controls` that are present, or else to any of the present.
         """
+        if self.crowd.is_slow:
+            self.crowd.hosts |= self._debts.keys()
+            self._debts, self._absent = {}, {}
         for host in self._debts.keys() - owing:
             del self._debts[host]
-        self._follow_the_crowd(owing)
-        new, again = sorted(owing - self._crowd - self._debts.keys()), []
+        scouts = self.crowd.follow(owing, self.clock.counted_s)
+        new, again = sorted(owing - self.crowd.hosts - self._debts.keys()), []
         for host in new:
             self._debts[host] = self._new_debt(self._doubts.pop(host, None))
         judged: Iterable[int] = [*(self._absent.keys() & owing), *new]
@@ -147,20 +158,15 @@ class Debtors:
                 self._echoes.sound_out(self._due(self._doubts))
                 self._doubt_neighbours(present)
                 judged = self._debts
-            self._send_echoes(present, controls)
+            if self._echoes.take_a_tick():
+                self._echoes.send_a_round([host for host in controls if host in present] or sorted(present))
         if owing:
             self._context.wake_by(self.next_step_at)
+        else:
+            self._echoes.end_a_wait()
         self._absent = self._judge(judged)
         assert self._debts.keys().isdisjoint(self._doubts) and self._absent.keys() <= owing
-        return Review(new + again, self._absent)
-
-    def _follow_the_crowd(self, owing: Set[int]) -> None:
-        now, left = self._context.now(), self._crowd & owing
-        if len(left) < self._crowd_left:
-            self._crowd_left, self._crowd_moved_at = len(left), now
-        has_stopped = now > self._crowd_moved_at + min(timeouts.CROWD_S / 2, self.spare_s)
-        is_over = has_stopped or closing.turnout(len(left), self._crowd_size) is Turnout.NEARLY_ALL
-        self._crowd = set() if is_over else left
+        return Review(scouts + new + again, self._absent)
 
     def _step(self, present: Set[int]) -> Clock:
         now = self._context.now()
@@ -170,15 +176,7 @@ class Debtors:
             passed_s, self._late_s = TICK_S, 0.0
         echoed, missing = self._echoes.take_news()
         self.doubt(missing & present)
-        self._no_news_s = 0.0 if echoed else self._no_news_s + passed_s
         return closing.after(self.clock, echoed, passed_s, self.spare_s)
-
-    def _send_echoes(self, present: Set[int], controls: Collection[int]) -> None:
-        """In an outage they get rarer, since they may only be joining a queue."""
-        now = self._context.now()
-        if now >= self._echoed_at + min(self._no_news_s / 4, timeouts.A_HOMES_SILENCE):
-            self._echoed_at = now
-            self._echoes.send_a_round([host for host in controls if host in present] or sorted(present))
 
     def _new_debt(self, doubt: Debt | None = None) -> Debt:
         """It counts from when a round that is sent after its first ask can be back."""
@@ -197,7 +195,7 @@ class Debtors:
             is_first = debt.silent_since_s is None
             since_s = clock.counted_s + lead_s if debt.silent_since_s is None else debt.silent_since_s
             pause_s = closing.pause_s(debt.asks + 1, clock.counted_s - since_s, self._patience(host))
-            ask_at_s = clock.counted_s + pause_s + lead_s * is_first
+            ask_at_s = clock.counted_s + max(pause_s + lead_s * is_first, self.queue_s)
             debts[host] = Debt(debt.since_s, since_s, debt.asks + 1, ask_at_s, debt.stood_s)
         return due
 
@@ -206,18 +204,31 @@ class Debtors:
         return {host: why for host, why in found if why}
 
     def doubt(self, hosts: Set[int]) -> None:
-        new = sorted(hosts - self._crowd - self._debts.keys() - self._doubts.keys())
-        self._doubts |= dict.fromkeys(new, self._new_debt())
+        """Many that are doubted at once make a queue, which their next echoes wait out."""
+        new, doubt = (
+            sorted(hosts - self.crowd.hosts - self._debts.keys() - self._doubts.keys()),
+            self._new_debt(),
+        )
+        ask_at_s = doubt.ask_at_s + timeouts.QUEUE_S_A_HOST * (len(self._doubts) + len(new))
+        self._doubts |= dict.fromkeys(new, doubt._replace(ask_at_s=ask_at_s))
         self._echoes.sound_out(new)
 
     def _doubt_neighbours(self, present: Set[int]) -> None:
-        """A host is a suspect once it has left its first asks unanswered."""
+        """A host is a suspect once it has left its first asks unanswered.
+
+        Many at once are probably in a queue, so each of them is a suspect only once it is absent.
+        """
         for host in self._doubts.keys() - present:
             del self._doubts[host]
         counted_s = self.clock.counted_s
-        for host, debt in [*self._debts.items(), *self._doubts.items()]:
-            if host not in self._suspects and debt.silent_since_s is not None and debt.asks > 1:
-                patience = self._patience(host)
-                if counted_s > debt.silent_since_s + patience.trip_s + 2.5 * TICK_S:
-                    self._suspects.add(host)
-                    self.doubt(present & {*self._suspect(host)})
+        silent = [
+            host
+            for host, debt in [*self._debts.items(), *self._doubts.items()]
+            if host not in self._suspects and debt.silent_since_s is not None and debt.asks > 1
+            if counted_s > debt.silent_since_s + self._patience(host).trip_s + 2.5 * TICK_S
+        ]
+        if len(silent) > HOSTS_A_ROUND:
+            silent = [host for host in silent if host in self._absent]
+        self._suspects.update(silent)
+        if silent:
+            self.doubt(present & {neighbour for host in silent for neighbour in self._suspect(host)})

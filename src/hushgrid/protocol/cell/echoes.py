@@ -1,4 +1,8 @@
-"""Rounds of echoes, which show whether a cell's hosts can be heard just now. See `closing`."""
+"""Rounds of echoes, which show whether a cell's hosts can be heard just now. See `closing`.
+
+A wait begins with a round in every tick. The longer it lasts, the rarer they get, since they may be what
+keeps the hosts busy. A round vouches for all the ticks until the next.
+"""
 
 import random
 from collections.abc import Sequence
@@ -13,13 +17,16 @@ from hushgrid.protocol.step import Context
 HOSTS_A_ROUND = 32
 _ROUNDS_KEPT = 64
 _ROUNDS_IN_HAND = 2
-"""That came back together, and count in two steps. Any more are lost, so no outage ends in a jump."""
+"""That came back together, and count one after the other. Any more are lost, so no outage ends in a jump."""
+_GAP_SHARE = 1 / 8  # of the wait so far
+_MOST_TICKS_A_ROUND = 8
 
 
 @dataclass(slots=True)
 class _Round:
     place: int
-    """Among all the rounds so far."""
+    """The tick in which it was sent."""
+    ticks: int
     drawn: int
     missing: set[int]
     reached: Turnout = Turnout.FEW
@@ -32,19 +39,40 @@ class Echoes:
         self._draw = random.Random(context.nonce())
         self._rounds: dict[int, _Round] = {}
         """By their echoes' numbers, oldest first."""
-        self._sent = self._back = self._in_hand = 0
-        self._best = Turnout.FEW
+        self._tick = self._began_in = self._due_in = 0
+        self._back = _Round(0, 1, 0, set())
+        """The newest that half of its hosts have returned."""
+        self._in_hand = dict.fromkeys((Turnout.NEARLY_ALL, Turnout.HALF), 0)
+        """For how many more ticks each turnout has been vouched for."""
+        self._took = dict.fromkeys(self._in_hand, 0)
+        """By turnout: the ticks in which a round last reached it."""
+        self._has_news = False
 
     @property
     def under_way(self) -> int:
-        """How many rounds have been sent since the newest that half of its hosts have returned."""
-        return min(self._sent - self._back, _ROUNDS_KEPT)
+        """For how many ticks the next round will probably be out."""
+        oldest_out = self._tick + 1 - self._back.place - self._back.ticks
+        return min(max(oldest_out, self.trip), _ROUNDS_KEPT)
+
+    @property
+    def trip(self) -> int:
+        """How many ticks the last round took to come back."""
+        return min(max(self._took.values()), _ROUNDS_KEPT)
+
+    def take_a_tick(self) -> bool:
+        """Returns whether a round is due."""
+        self._tick += 1
+        return self._tick >= self._due_in
+
+    def end_a_wait(self) -> None:
+        self._began_in = self._due_in = self._tick
 
     def send_a_round(self, hosts: Sequence[int]) -> None:
         drawn = self._draw.sample(hosts, min(len(hosts), HOSTS_A_ROUND))
         echo = m.Echo(self._draw.getrandbits(32))
-        self._sent += 1
-        self._rounds[echo.number] = _Round(self._sent, len(drawn), {*drawn})
+        ticks = min(max(1, int(_GAP_SHARE * (self._tick - self._began_in))), _MOST_TICKS_A_ROUND)
+        self._due_in = self._tick + ticks
+        self._rounds[echo.number] = _Round(self._tick, ticks, len(drawn), {*drawn})
         if len(self._rounds) > _ROUNDS_KEPT:
             del self._rounds[next(iter(self._rounds))]
         self._context.send(peers(self._fleet, drawn), echo)
@@ -58,16 +86,18 @@ class Echoes:
         if echoed := self._rounds.get(echo.number):
             echoed.missing.discard(host)
             if (reached := turnout(len(echoed.missing), echoed.drawn)) > echoed.reached:
-                echoed.reached, self._best = reached, max(self._best, reached)
-                self._back = max(self._back, echoed.place)
-                self._in_hand = min(self._in_hand + (reached is Turnout.NEARLY_ALL), _ROUNDS_IN_HAND)
+                echoed.reached, self._has_news = reached, True
+                self._took[reached] = self._tick - echoed.place
+                self._back = max(self._back, echoed, key=lambda each: each.place)
+                held, rounds = self._in_hand[reached], _ROUNDS_IN_HAND if reached is Turnout.NEARLY_ALL else 1
+                self._in_hand[reached] = max(held, min(held + echoed.ticks, rounds * echoed.ticks))
 
     def take_news(self) -> tuple[Turnout, set[int]]:
-        """Returns the best turnout that a round has reached since the last call, or that is in hand.
+        """Returns the best turnout that has been vouched for in this tick.
 
-        It also returns the hosts that are missing from the newest round that is back, if they are few.
+        It also returns the hosts that are missing from a round that has just come back, if they are few.
         """
-        best, self._best = Turnout.NEARLY_ALL if self._in_hand else self._best, Turnout.FEW
-        self._in_hand = max(0, self._in_hand - 1)
-        newest = next((each for each in reversed(self._rounds.values()) if each.place == self._back), None)
-        return best, newest.missing if newest and best and newest.reached is Turnout.NEARLY_ALL else set()
+        best = next((each for each, ticks in self._in_hand.items() if ticks), Turnout.FEW)
+        self._in_hand = {each: max(0, ticks - 1) for each, ticks in self._in_hand.items()}
+        is_news, self._has_news = self._has_news and self._back.reached is Turnout.NEARLY_ALL, False
+        return best, self._back.missing if is_news else set()

@@ -61,6 +61,8 @@ class Preparation:
         self._absent_asked_at = self._tick_at = -math.inf
         self._trips = history.trips
         self._to_time_again: list[int] = []
+        self._timed_at, self._last_trip_s = -math.inf, 0.0
+        """A few are timed again in each round trip, so that they make no queue themselves."""
         self._senders: defaultdict[int, set[int]] = defaultdict(set)
         for src, dst in self.edges.ends():
             self._senders[dst].add(src)
@@ -105,7 +107,8 @@ class Preparation:
         if now >= self._absent_asked_at + self._pace.silence_s:
             self._absent_asked_at = now
             to_ask += sorted(self._absent)
-        if not is_a_crowd:
+        if not is_a_crowd and self._to_time_again and now >= self._timed_at + self._last_trip_s:
+            self._timed_at = now
             to_ask += self._to_time_again[:HOSTS_A_ROUND]
             del self._to_time_again[:HOSTS_A_ROUND]
         if to_ask:
@@ -118,6 +121,7 @@ class Preparation:
         if message.preparation != self.number or host not in self.invited:
             return
         self.heard_at = now = self._context.now()
+        self._last_trip_s = min(now - message.asked_at, timeouts.LONGEST_RESEND_S)
         if self._trips.note(self._fleet.host_numbers[host], now - message.asked_at):
             self._to_time_again.append(host)
         if host not in self.ready or self.ready[host].exchange != message.exchange:

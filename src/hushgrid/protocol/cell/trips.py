@@ -5,11 +5,23 @@ host's distance. The least reading so far is therefore kept from one interval to
 """
 
 import math
-from collections.abc import Set
+from collections.abc import Mapping, Set
 
 from hushgrid.protocol import timeouts
+from hushgrid.protocol.cell.echoes import HOSTS_A_ROUND
 
 _USUAL_QUANTILE = 0.1
+_MOST_FAR_SHARE = 1 / 8
+
+
+def far_among(extra_trips_s: Mapping[int, float]) -> set[int]:
+    """Returns the hosts that are sent copies, since a loss would cost them long. Only a few can be *far*.
+
+    If many trips are long they were timed in a queue, which copies would lengthen.
+    """
+    most = max(HOSTS_A_ROUND, int(_MOST_FAR_SHARE * len(extra_trips_s)))
+    others_s = max(sorted(extra_trips_s.values())[:-most], default=0.0)
+    return {host for host, trip_s in extra_trips_s.items() if trip_s > others_s + timeouts.PROMPT_S}
 
 
 class Trips:

@@ -148,7 +148,7 @@ class Device:
         self._has_started = True
         wake_in_s = min(wake_in_s, self._passes.tick())
         wake_in_s = min(wake_in_s, self._checks.tick(self._cells))
-        if self._head_request:
+        if self._head_request and (self._chain.head or not self.current):  # no record precedes a first pass
             wake_in_s = min(wake_in_s, self._head_request.tick())
         if self._time_check:
             wake_in_s = min(wake_in_s, self._time_check.tick(self._cells))
