@@ -269,6 +269,43 @@ def test_a_few_homes_that_are_always_late_give_the_others_no_more_time(late, wai
     assert watch.doubt_lasts_s() == wait_s
 
 
+def test_so_it_is_when_the_whole_cell_is_a_little_late():
+    watch = Watch()
+    for dead in [], [2000]:
+        watch.next_interval()
+        watch.lose([*range(1000), *dead])
+        watch.wait(1.75)
+        watch.hear(range(5, 1000))
+        watch.wait(1.5)
+        watch.hear(range(5))
+    assert watch.doubt_lasts_s() == 0
+
+
+def test_they_do_give_each_other_more_time():
+    watch = Watch()
+    for _ in range(2):
+        watch.next_interval()
+        watch.lose(range(30))
+        for host in range(10):
+            watch.wait(5)
+            assert watch.table.in_doubt(watch.missing) == watch.missing
+            watch.hear([host])
+        watch.hear(range(30))
+
+
+@pytest.mark.parametrize(("late_s", "wait_s"), [(2, 1), (12, 4)])
+def test_after_late_answers_a_cell_waits_before_it_lets_any_home_go_early(late_s, wait_s):
+    watch = Watch()
+    watch.lose([*range(100), GENERATOR])
+    for turn in range(2):
+        watch.wait(late_s / 2)
+        watch.hear([turn])
+    watch.wait(wait_s - STEP_S)
+    assert not watch.table.may_borrow
+    watch.wait(STEP_S)
+    assert watch.table.may_borrow
+
+
 def test_a_home_that_was_late_in_the_last_interval_has_the_usual_wait():
     watch = Watch()
     watch.lose([0])

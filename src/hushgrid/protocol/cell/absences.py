@@ -7,7 +7,8 @@ A host that answers after a long silence shows that the others may be slow too. 
 from that answer, unless as long again goes by. Hosts that are *down* have had the longest wait, and hold up
 nobody. Only a *wave* of them coming back puts the rest in doubt again.
 
-A few hosts are *always late*. Their late answers show nothing of the others, and they get longer themselves.
+*Stragglers* answered far later than the rest in the last interval. Their late answers show something only of
+each other, and they get longer.
 """
 
 import math
@@ -33,6 +34,21 @@ _LARGEST_USUAL_RATING_KW = 100.0
 _LARGE_HOME = 10  # times the usual rating
 _NOT_HEALTHY = 3
 """A host that has been left out so often, or after the long wait, gains no more time by that."""
+_STRAGGLES_BY = 1.25  # times the silence of all but the latest few
+
+
+class _LateAnswer(NamedTuple):
+    """The newest, in listening time."""
+
+    at_s: float = -math.inf
+    calm_at_s: float = -math.inf
+    """Until then the silence of others counts from it."""
+
+    def followed_by(self, at_s: float, silent_s: float) -> "_LateAnswer":
+        return _LateAnswer(at_s, max(self.calm_at_s, at_s + silent_s))
+
+    def counts_from_s(self, now_s: float) -> float:
+        return self.at_s if now_s < self.calm_at_s else -math.inf
 
 
 class _Misses(NamedTuple):
@@ -83,14 +99,16 @@ class Absences:
         """By host: the intervals that have lately gone on without it, although it did not crash."""
         self._begun_again: set[int] = set()
         """Those whose silence has begun again in this interval. That is once, or one could hold it up."""
-        self._late: set[int] = set()
-        self._were_late: set[int] = set()
-        """Those that have answered late in this interval, and in the last one."""
+        self._late_s: dict[int, float] = {}
+        """By host that has answered late in this interval: after how long."""
+        self._stragglers: set[int] = set()
+        self._late_answer = self._any_late_answer = _LateAnswer()
+        """The first is of the hosts that are not stragglers."""
         self._weights: list[float] = []
         self._homes = 0.0
         self._listened_s = 0.0
         self._sound_at = -math.inf
-        self._answered_at_s = self._calm_at_s = self._wave_ends_at_s = -math.inf
+        self._wave_ends_at_s = -math.inf
         self._returns: dict[int, float] = {}
         """By host that was down: when it came back, oldest first."""
 
@@ -119,7 +137,7 @@ class Absences:
         }
         self.lost.clear()
         self._begun_again.clear()
-        self._late, self._were_late = set(), self._late
+        self._stragglers, self._late_s = _stragglers(self._late_s, len(self._weights)), {}
 
     def _renumber(self, cell: Fleet) -> None:
         numbers = self.cell.host_numbers if self.cell else ()
@@ -127,10 +145,9 @@ class Absences:
         self._rows = {own[host]: row for host, row in self._rows.items() if host in own}
         self._misses = {own[host]: each for host, each in self._misses.items() if host in own}
         self.lost = Counter({own[host]: plans for host, plans in self.lost.items() if host in own})
-        self._begun_again, self._late, self._were_late = (
-            {own[host] for host in hosts if host in own}
-            for hosts in (self._begun_again, self._late, self._were_late)
-        )
+        self._late_s = {own[host]: late_s for host, late_s in self._late_s.items() if host in own}
+        self._begun_again = {own[host] for host in self._begun_again if host in own}
+        self._stragglers = {own[host] for host in self._stragglers if host in own}
         self.cell, self._weights, self._homes = cell, _weights_of(cell), cell.home_count
 
     # The evidence.
@@ -147,7 +164,7 @@ class Absences:
         for host, row in self._rows.items():
             if row.since_s <= longest_ago_s and not row.is_down:
                 longest_s = self._waits.generator_s if self._moves_the_price(host) else self._waits.long_s
-                row.is_down = self._silent_s(row) >= longest_s
+                row.is_down = self._silent_s(host, row) >= longest_s
 
     def follow(self, debt: Debt, hosts: Set[int]) -> None:
         """Takes all the hosts that now owe an answer of that kind."""
@@ -234,10 +251,11 @@ class Absences:
         if row.is_down:
             self._note_a_return(host)
         elif (silent_s := min(now_s, row.ready_at_s) - row.since_s) >= waits.short_s:
-            if not self._is_always_late(host):
-                self._answered_at_s, self._calm_at_s = now_s, max(self._calm_at_s, now_s + silent_s)
+            self._any_late_answer = self._any_late_answer.followed_by(now_s, silent_s)
+            if host not in self._stragglers:
+                self._late_answer = self._late_answer.followed_by(now_s, silent_s)
             if not row.is_out:
-                self._late.add(host)
+                self._late_s[host] = max(silent_s, self._late_s.get(host, 0.0))
 
     def _note_a_return(self, host: int) -> None:
         now_s, returns = self._listened_s, self._returns
@@ -268,7 +286,7 @@ class Absences:
                 hung_up = self._hung_up() if hung_up is None else hung_up
                 is_back = row.ready_at_s < math.inf
                 judged[host] = Missing(
-                    self._silent_s(row),
+                    self._silent_s(host, row),
                     self._weights[host],
                     self._least_s(host, row),
                     has_hung_up=host in hung_up and not is_back,
@@ -278,16 +296,17 @@ class Absences:
 
     def _hung_up(self) -> set[int | None]:
         """Returns those that have had the usual wait to dial again. A late answer gives them that anew."""
-        if not self.is_calm and self._listened_s < self._answered_at_s + self._waits.usual_s:
+        if self._listened_s < self._late_answer.counts_from_s(self._listened_s) + self._waits.usual_s:
             return set()
         route = self._route()
         by_at = min(self._now(), route.sound_at) - self._waits.usual_s
         return {self._own(number) for number, at in route.hung_up_at.items() if at <= by_at}
 
     @property
-    def is_calm(self) -> bool:
-        """No late answer shows that the missing may be only slow."""
-        return self._listened_s >= self._calm_at_s
+    def may_borrow(self) -> bool:
+        """Returns False while late answers show that a host which is left out early would be back."""
+        at_s, calm_at_s = self._late_answer
+        return self._listened_s >= min((at_s + calm_at_s) / 2, at_s + self._waits.usual_s)
 
     @property
     def is_a_wave(self) -> bool:
@@ -299,22 +318,17 @@ class Absences:
         return {host for host, row in waited_for if not row.was_heard and row.ready_at_s == math.inf}
 
     def lately_slow(self) -> set[int]:
-        """Returns the hosts that a pass has lately gone on without, or that are always late."""
-        return {*self._misses, *self.lost, *filter(self._is_always_late, self._late | self._were_late)}
-
-    def _is_always_late(self, host: int) -> bool:
-        most = doubt.BY_CHANCE * len(self._weights)
-        return len(self._late) <= most and (
-            host in self._late or (host in self._were_late and len(self._were_late) <= most)
-        )
+        """Returns the stragglers, and the hosts that a pass has lately gone on without."""
+        return {*self._stragglers, *self._misses, *self.lost}
 
     def _times_missed(self, host: int) -> int:
         return self._misses[host].times if host in self._misses else 0
 
-    def _silent_s(self, row: _Row) -> float:
+    def _silent_s(self, host: int, row: _Row) -> float:
         if row.ready_at_s < math.inf:
             return row.ready_at_s - row.since_s
-        return self._listened_s - max(row.since_s, -math.inf if self.is_calm else self._answered_at_s)
+        answer = self._any_late_answer if host in self._stragglers else self._late_answer
+        return self._listened_s - max(row.since_s, answer.counts_from_s(self._listened_s))
 
     def _least_s(self, host: int, row: _Row) -> float:
         """A host that was lately left out gets longer, so that none is left out again and again."""
@@ -331,7 +345,7 @@ class Absences:
             return waits.usual_s
         if row.is_out or row.ready_at_s < math.inf:
             return 0.0
-        return waits.usual_s if self._is_always_late(host) else waits.short_s
+        return waits.usual_s if host in self._stragglers else waits.short_s
 
     def _moves_the_price(self, host: int) -> bool:
         """A host is silent while it saves a directory, and all of a cell's may be doing that."""
@@ -354,3 +368,9 @@ def _weights_of(cell: Fleet) -> list[float]:
     weights = np.where(is_rated, np.maximum(1.0, ratings_kw / usual_kw), 1.0)
     weights_by_host: list[float] = np.bincount(cell.host[cell.homes], weights, cell.hosts).tolist()
     return weights_by_host
+
+
+def _stragglers(late_s: dict[int, float], hosts: int) -> set[int]:
+    """Takes the silences of the hosts that answered late. On a busy machine, many of them are only last."""
+    the_rest_s = sorted(late_s.values(), reverse=True)[int(doubt.BY_CHANCE * hosts) :]
+    return {host for host, each_s in late_s.items() if each_s > _STRAGGLES_BY * max(the_rest_s, default=0.0)}

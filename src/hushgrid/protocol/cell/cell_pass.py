@@ -228,7 +228,7 @@ class CellPass:
         absences.follow("pass", owing)
         absences.follow("echo", self._debtors.doubted - echoed)
         absences.note_at_work(at_work := {host for host, why in absent.items() if why == "overdue"})
-        among = self._among if absences.is_calm else 0
+        among = self._among if absences.may_borrow else 0
         in_doubt = absences.in_doubt(owing | self.missing, among) if absent else set()
         if is_a_crowd(len(at_work), len(self.present)):  # a new plan would only begin their work again
             in_doubt |= at_work
