@@ -57,6 +57,9 @@ that has fewer than most (`coordinator/slow_cells.py`). So one with several cell
 The cause may be the cell's broker or homes. So if the next concentrator is slow too, the cell goes back, and each cell has one try a day. That is why it can't flap.
 A new leader forgets the tries.
 
+That rule [moved no cell among 400,000 homes](../bugs/KN79-no-cell-left-a-slow-machine.md). So a cell now goes to any concentrator that should be a fifth quicker with it, taking time to grow with the count of cells.
+With one cell each, the slow one must need 2.5 times the median. The cell goes back unless it has become a fifth quicker. Swapping two cells was rejected by argument, since the slow machine would have as much to do as before.
+
 With 10,000 homes and five concentrators, we stopped one's process for 40 ms in every 60. Its cell moved after the fifth interval. Seven eighths of its bids had
 been in 1.1 to 2.0 s after the gate, and the slowest cell's now were after 0.6 to 0.7 s. By the leader's clock, intervals of two passes had taken 6.7 to 8.7 s, and now took 4.9 and 5.3.
 That is one run.

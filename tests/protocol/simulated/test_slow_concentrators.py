@@ -86,14 +86,27 @@ def test_when_they_lack_most_of_their_cpu_the_moves_end_and_the_record_comes(pau
     assert 10 < clearing_s(cluster)[1] < 80
 
 
-@pytest.mark.parametrize(("concentrators", "moves"), [(4, [(ITS_CELL, SPARE)]), (3, [])])
-def test_one_that_is_always_slow_gives_its_cell_to_a_spare_for_good(concentrators, moves, caplog):
+@pytest.mark.parametrize(("concentrators", "heir"), [(4, SPARE), (3, 2)], ids=["a spare", "a quick one"])
+def test_one_that_is_always_slow_gives_its_cell_to_another_for_good(concentrators, heir, caplog):
     cluster = cluster_of(14, concentrators=concentrators)
     cluster.network.extra_delay_s[VICTIM] = 0.15
-    assert moves_in(cluster, caplog) == moves
-    first, last = (cluster.ledger.records[n] for n in (1, -1))
-    gain_s = (first.committed_at - first.gate_closed_at) - (last.committed_at - last.gate_closed_at)
-    assert (gain_s > 0.3) == bool(moves)
+    assert moves_in(cluster, caplog) == [(ITS_CELL, heir)]
+    assert clearing_s(cluster)[-1] < clearing_s(cluster)[1] - 0.3
+
+
+def test_a_cell_moves_although_a_host_is_late_with_every_record_of_a_short_period(caplog):
+    """The delivery would wait for that host until it is too near the next gate for a move."""
+    cluster = cluster_of(7, concentrators=4, timetable=Timetable(15.0, EPOCH + 5, 14.0, 7))
+    cluster.network.extra_delay_s[VICTIM] = 0.15
+
+    def stall_a_host(peer, moment):
+        if moment == "sending Commit" and cluster.interval not in stalled_after:
+            stalled_after.add(cluster.interval)
+            cluster.network.processes[cluster.hosts[0]].pause(9.0)
+
+    cluster.on_moment, stalled_after = stall_a_host, set()
+    assert moves_in(cluster, caplog) == [(ITS_CELL, SPARE)] and len(stalled_after) == 7
+    assert clearing_s(cluster)[-1] < clearing_s(cluster)[1] - 0.3
 
 
 def test_a_cell_whose_homes_are_slow_tries_a_spare_once(caplog):

@@ -387,7 +387,7 @@ class Cell:
         if (
             orders.prepare_at is not None
             and self.delivery.time() >= orders.prepare_at
-            and self.delivery.newest.is_nearly_over()  # only hosts that have answered keep their seeds
+            and (self.delivery.newest.is_nearly_over() or self._has_sent_an_overdue_record())
             and not (self.is_clearing and self._summing)  # one that has just moved prepares as its hosts come
         ):
             self._summing_of(orders.next_interval, self._fleets[-1])
@@ -395,6 +395,10 @@ class Cell:
             every_s = max(timeouts.SUMMON_EVERY_S, timeouts.WRONG_CLOCK_SHARE * period_s)
             if self._context.now() - self._attendance.summoned_all_at > every_s:
                 self._attendance.summon_all(orders.next_interval)  # their clocks may have been set since
+
+    def _has_sent_an_overdue_record(self) -> bool:
+        """The next gate has closed, so the hosts are asked to prepare before they have answered."""
+        return isinstance(self._request, m.Deliver) and self._request.wait_s <= 0 and self._work is None
 
     def _spread_the_masses(self) -> None:
         """Any sooner, they would hold up the hosts that have yet to act, and the chains would lack those."""
@@ -522,12 +526,12 @@ class Cell:
             return standing is not None and standing.acted < standing.told
 
         def may_keep_seeds(host: int) -> bool:
-            """One that has not acted may have crashed unseen, and a liar's seeds may have been shown."""
-            number = cell.host_numbers[host]
-            at = self.delivery.hosts.get(number)
-            return bool(
-                at and at.hello.keeps_seeds and at.acted == interval and number not in self._complaints
-            )
+            """One that is late to act may have crashed unseen, and a liar's seeds may have been shown."""
+            number, newest = cell.host_numbers[host], self.delivery.newest
+            if (at := self.delivery.hosts.get(number)) is None or number in self._complaints:
+                return False
+            is_in_time = at.told == interval and number in newest.missing and not newest.is_nearly_over()
+            return at.hello.keeps_seeds and (at.acted == interval or is_in_time)
 
         def cannot_join(host: int) -> bool:
             number, delivery = cell.host_numbers[host], self.delivery

@@ -70,6 +70,10 @@ class Assignment:
         self._passed.update(brought)
         return brought
 
+    def has_any_to_go_back(self, live: Collection[int]) -> bool:
+        """Returns whether a cell is away from its usual concentrator, although that is live."""
+        return any(runner != self._usual(cell) in live for cell, runner in self.runners.items())
+
     def update(self, live: Sequence[int], going_back: Collection[int]) -> list[int]:
         """Returns the cells that have changed hands. One leaves a live concentrator only by `going_back`."""
         fleet, before = self._membership.fleet, self.runners
