@@ -85,3 +85,16 @@ def test_homes_that_come_back_one_by_one_after_a_gate_do_not_hold_it_up():
         street.cluster.kill(Peer("host", host), down_s=0.1 + 0.25 * turn)
     assert street.outcomes[2][0] == "fresh" and street.outcomes[2][1] < away
     assert street.clearing_s[2] < 4 + USUAL_WAIT_S
+
+
+@pytest.mark.slow
+def test_a_return_around_a_gate_costs_one_more_preparation_and_no_home_that_started_before_it():
+    (street, away), asked_at, gate_s = in_an_outage(), {}, GATE_S + 120
+    network = street.cluster.network
+    street.alter(LEADER, m.Prepare, lambda said: asked_at.setdefault(said.preparation, network.now) and said)
+    play_until(street.cluster, gate_s - 3.0)
+    street.delay({*range(GENERATORS, GENERATORS + HOMES)} - away, 0.6, m.Ready)
+    for turn, host in enumerate(sorted(away)):
+        street.cluster.kill(Peer("host", host), down_s=0.1 + 0.25 * turn)
+    assert street.outcomes[2] == ("fresh", {*sorted(away)[12:]})
+    assert sum(at > gate_s for at in asked_at.values()) == 1

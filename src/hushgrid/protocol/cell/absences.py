@@ -272,6 +272,11 @@ class Absences:
         """Takes all the hosts that the cell lacks. The leader may judge them `among` the fleet's homes."""
         return doubt.in_doubt(self._judged(missing), doubt.borrowed(self._homes, among), self._waits)
 
+    def expects_any(self, missing: Iterable[int]) -> bool:
+        """Returns whether any has yet to have its own wait, or late answers show that more may come."""
+        is_calm = self._listened_s >= self._late_answer.calm_at_s
+        return not is_calm or any(it.silent_s < it.least_s for it in self._judged(missing).values())
+
     def doubts(self, missing: Iterable[int]) -> m.Doubts:
         return doubt.doubts_of(self._judged(missing), doubt.allowance_of(self._homes), self._waits)
 
@@ -316,6 +321,10 @@ class Absences:
         """Returns the hosts that have been waited for in vain, and have not been heard since."""
         waited_for = ((host, row) for host, row in self._rows.items() if row.is_down or row.is_out)
         return {host for host, row in waited_for if not row.was_heard and row.ready_at_s == math.inf}
+
+    def restarted(self) -> set[int]:
+        """Returns the homes' hosts that have started since the gate."""
+        return {host for host, row in self._rows.items() if row.has_restarted}
 
     def lately_slow(self) -> set[int]:
         """Returns the stragglers, and the hosts that a pass has lately gone on without."""

@@ -6,7 +6,7 @@ one equation checks the total. It sees masked rows, proofs, and the keys of edge
 
 import logging
 import math
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Set
 from dataclasses import dataclass
 from enum import Enum, auto
 from functools import cache
@@ -93,6 +93,8 @@ class CellPass:
         """Those of the lost that answered, and did not pay."""
         self.bare: set[int] = set()
         """The hosts whose homes are out because their last cover was lost."""
+        self.silent_crowd: set[int] = set()
+        """If it has broken off for a crowd that is in doubt, these are the hosts that still owe something."""
         self.book = ProofBook(context, membership, roster.fleet, setting.announce)
         self.tally = Tally(setting.plan, self.book.context)
         self._patiences = cache(weakly(self._patience))
@@ -193,6 +195,9 @@ class CellPass:
             self._times.follow(owing, self._owed_by, self._debtors.silent_s)
             self._give_up_trees(absent.keys() & self._echoed & self._owing_branch)
             silent = self._beyond_doubt(owing, absent)
+            if not is_the_last and self._waits_only_for_a_crowd(owing, absent.keys()):
+                self.silent_crowd, self.is_held_up = owing, False
+                return False
             self.overdue.update(host for host in silent if absent[host] == "overdue")
             lost = sorted({*silent} | (owing & self._gone.keys()))
             self._times.leave_out(lost)
@@ -235,11 +240,22 @@ class CellPass:
         self.is_held_up = not in_doubt.isdisjoint(absent) or self._debtors.is_held_up
         return sorted(absent.keys() - in_doubt)
 
+    def _waits_only_for_a_crowd(self, owing: set[int], absent: Set[int]) -> bool:
+        """A new plan without the crowd then fits in its wait, and needs none of its neighbours' keys."""
+        has_lost_a_crowd = self._debtors.clock.crowd_s >= timeouts.CROWD_S and not self.setting.is_a_look
+        if not (has_lost_a_crowd and owing and owing <= absent) or self._examination:
+            return False
+        return self._can_spare(owing) and not self._absences.expects_any(owing | self.missing)
+
+    def _can_spare(self, hosts: Set[int] = frozenset()) -> bool:
+        """Returns whether it has enough homes, even without those."""
+        return int(self.setting.homes[[*self.lost.union(self.bare, hosts)]].sum()) <= self._spare_homes
+
     def _has_lost_too_many(self, is_the_last: bool) -> bool:
         """No key is shown for a crowd that has restarted, since the cell holds many of their rows."""
         setting, gone = self.setting, self.lost & self._gone.keys()
         is_worth_a_new_plan = is_a_crowd(len(gone), len(setting.hosts)) and not is_the_last
-        return is_worth_a_new_plan or int(setting.homes[[*(self.lost | self.bare)]].sum()) > self._spare_homes
+        return is_worth_a_new_plan or not self._can_spare()
 
     def _exclude_the_spoiler(self) -> None:
         """If the total is true since one host alone left the examination, that would spoil the next plan."""

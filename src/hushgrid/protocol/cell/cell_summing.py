@@ -3,6 +3,8 @@
 Whatever one host does is dealt with inside a pass. The one fallback is to run the pass again, with the same
 bids and seals and a new plan. That is for hosts in doubt that have come back, for a crowd that was lost, for
 homes that lost their cover, for a total that fails by no host's fault, and for a leader that lacks homes.
+
+During a long wait for missing hosts it *sums ahead* without them. Only its answer waits for the doubt to end.
 """
 
 import math
@@ -75,7 +77,10 @@ class CellSumming:
         self._is_saving = is_saving
         self._cannot_join = cannot_join
         self._awaits_the_missing = False
+        self._summed_ahead_of: set[int] = set()
+        """The hosts that were in doubt when the last plan began without them."""
         self._among = 0
+        self._is_asked_again = False
         self._followed_at = -math.inf
         self._gossip: CellGossip | None = None
         self._announce: m.Announce | None = None
@@ -137,7 +142,8 @@ class CellSumming:
         began_at = self._context.now()
         self.roster.obey(request)
         self._among = request.among
-        if not (is_asked_again := request.announce == self._announce):
+        self._is_asked_again = request.announce == self._announce
+        if not self._is_asked_again:
             self._announce, self._again = request.announce, Resend()
             self.current = self._result = self._best = None
             self._absences.end_a_plan()
@@ -147,9 +153,9 @@ class CellSumming:
         self._follow_the_preparation()
         missed = np.isin(self.fleet.agent_numbers, request.generators_missed)
         self._absences.note_down({*self.fleet.host[missed].tolist()} - self.planner.preparation.invited)
-        yield from self._await_the_missing(request)
+        yield from self._await_the_missing(request, may_sum_ahead=self.current is None)
         if self._is_worth_a_run(request):
-            if is_asked_again and self.planner.try_the_unreliable_again():
+            if self._is_asked_again and self.planner.try_the_unreliable_again():
                 self._best = None  # however many agents it has, it lacks that home
             yield from self._run_until_good(request)
             self._again.sent(self._context.now())
@@ -175,7 +181,7 @@ class CellSumming:
         hosts = self.roster.hosts() - self.planner.preparation.ready.keys()
         return {host for host in hosts if not self._cannot_join(host)}
 
-    def _await_the_missing(self, request: m.Sum) -> Work[None]:
+    def _await_the_missing(self, request: m.Sum, may_sum_ahead: bool) -> Work[None]:
         """Returns once each host that could take part is ready, or beyond doubt. A look waits for less."""
         self.planner.tick(at_once=True)
         if not self.planner.ready():
@@ -183,12 +189,18 @@ class CellSumming:
         while True:
             yield from self.planner.prepare()
             self._follow_the_preparation()
-            self._awaits_the_missing = not request.prompt_only and bool(
-                self._absences.in_doubt(self._not_ready(), self._among)
-            )
+            has_doubts = not request.prompt_only and bool(self._not_ready_in_doubt())
+            self._awaits_the_missing = has_doubts and not (may_sum_ahead and self._can_sum_ahead(request))
             if not self._awaits_the_missing:
                 return
             yield from sleep(self._context, timeouts.TICK_S)
+
+    def _not_ready_in_doubt(self) -> set[int]:
+        return self._absences.in_doubt(self._not_ready(), self._among)
+
+    def _can_sum_ahead(self, request: m.Sum) -> bool:
+        has_enough = self._homes_on(self.planner.ready()) >= max(1, request.homes_needed)
+        return has_enough and not self._absences.expects_any(self._not_ready())
 
     def _is_worth_a_run(self, request: m.Sum) -> bool:
         ready = self.planner.ready()
@@ -205,18 +217,28 @@ class CellSumming:
             if played.setting.is_a_look:  # it has one plan, and costs no host its place in the pass
                 return
             is_flawed = isinstance(self._result, NoTotal) or bool(played.bare)
-            if not (runs_left and (is_flawed or self.hosts_in_doubt())):
+            if not (
+                runs_left and (is_flawed or self.hosts_in_doubt() or self._back_of(self._summed_ahead_of))
+            ):
                 break
-            yield from self._await_the_missing(request)
-            ready = self.planner.ready()
-            if self._homes_on(ready) < request.homes_needed or not (is_flawed or ready & played.missing):
+            yield from self._await_the_missing(request, may_sum_ahead=is_flawed and runs_left > 1)
+            has_enough = self._homes_on(self.planner.ready()) >= request.homes_needed
+            if not (has_enough and (is_flawed or self._back_of(played.missing))):
                 break
+
+    def _back_of(self, hosts: set[int]) -> set[int]:
+        """Returns those that are ready now, and are worth a new plan."""
+        return (hosts & self.planner.ready()) - self._too_late()
+
+    def _too_late(self) -> set[int]:
+        """Returns the hosts that have started since the gate. Few can bid, but a leader may need those."""
+        return set() if self._is_asked_again else self._absences.restarted()
 
     def _run_a_plan(self, request: m.Sum, is_the_last: bool) -> Work[CellPass]:
         absences = self._absences
-        awaiting = partial(self._await_the_missing, request)
-        setting = yield from self.planner.plan(request, absences.lately_slow(), awaiting)
-        not_ready = self._not_ready()
+        awaiting = partial(self._await_the_missing, request, may_sum_ahead=not is_the_last)
+        setting = yield from self.planner.plan(request, absences.lately_slow(), awaiting, self._too_late)
+        not_ready, self._summed_ahead_of = self._not_ready(), self._not_ready_in_doubt()
         if not setting.is_a_look:
             absences.leave_out(not_ready, of_its_plan=False)
         self.roster.welcome({*setting.plan.roles})
@@ -234,12 +256,20 @@ class CellSumming:
         )
         self._attendance.expect_an_answer()
         self._result = result = yield from played.run(is_the_last)
+        if played.silent_crowd:
+            self._call_the_roll(played.silent_crowd)
         if isinstance(result, m.CellTotal) and not (self._best and self._best[1].agents > result.agents):
             self._best = played, result
         if not setting.is_a_look:
             for role in (setting.plan.roles[host] for host in played.bare):
                 self.planner.is_unreliable[[*played.lost.intersection([*role.out, *role.into])]] = True
         return played
+
+    def _call_the_roll(self, silent: set[int]) -> None:
+        """Many of those that had paid have gone too. Their silence is timed from now, beside the others'."""
+        self.planner.preparation.call_the_roll(silent)
+        self._follow_the_preparation()
+        self._absences.end_a_plan()
 
     def _note_a_loss(self, host: int, complaint: m.Complaint) -> None:
         """The host is asked to get ready again, which shows whether it is alive."""

@@ -113,8 +113,13 @@ class Planner:
         return bool(back)
 
     def plan(
-        self, request: m.Sum, were_left_out: set[int], await_the_missing: Callable[[], Work[None]]
+        self,
+        request: m.Sum,
+        were_left_out: set[int],
+        await_the_missing: Callable[[], Work[None]],
+        too_late: Callable[[], Set[int]],
     ) -> Work[Setting]:
+        """A host that was stepped over has no edges. It gets no new preparation if it came `too_late`."""
         fleet, roster = self._fleet, self._roster
         is_cut_off = np.zeros(fleet.hosts, np.bool_)
         for preparations_left in reversed(range(_PREPARATIONS)):
@@ -124,7 +129,8 @@ class Planner:
             in_the_way = cover_in(fleet).in_the_way
             stepped_over = sorted(fleet.carrying - _among(draft.present & ~is_cut_off) | in_the_way)
             may_differ = stepped_over != self.preparation.stepped_over or self.preparation.has_seen_a_restart
-            if request.prompt_only or not (preparations_left and self.without_cover and may_differ):
+            needs_cover = self.without_cover - (too_late() & {*self.preparation.stepped_over})
+            if request.prompt_only or not (preparations_left and needs_cover and may_differ):
                 break
             self._step_over(stepped_over)
             yield from await_the_missing()

@@ -93,6 +93,15 @@ class Preparation:
         self.awaited.discard(host)
         self._absent |= self.invited & {host}
 
+    def call_the_roll(self, silent: Iterable[int]) -> None:
+        """No host is ready until it has answered again. It does not wait for those known to be `silent`."""
+        for host in silent:
+            self.doubt(host)
+        were_ready = [*self.ready]
+        self.ready.clear()
+        self._lacking.clear()
+        self.invite(were_ready)
+
     def tick(self) -> None:
         """While a crowd is getting ready it is in a queue, which any ask would lengthen."""
         is_a_crowd = len(self.awaited) > max(HOSTS_A_ROUND, len(self.invited) / 8)
