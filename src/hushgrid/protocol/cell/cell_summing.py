@@ -217,9 +217,8 @@ class CellSumming:
             if played.setting.is_a_look:  # it has one plan, and costs no host its place in the pass
                 return
             is_flawed = isinstance(self._result, NoTotal) or bool(played.bare)
-            if not (
-                runs_left and (is_flawed or self.hosts_in_doubt() or self._back_of(self._summed_ahead_of))
-            ):
+            may_lack_any = self.hosts_in_doubt() or self._back_of(self._summed_ahead_of)
+            if not (runs_left and (is_flawed or may_lack_any)):
                 break
             yield from self._await_the_missing(request, may_sum_ahead=is_flawed and runs_left > 1)
             has_enough = self._homes_on(self.planner.ready()) >= request.homes_needed
