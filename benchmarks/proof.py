@@ -144,6 +144,7 @@ def main(arguments=None):
     parser.add_argument("--portable", action="store_true")
     options = parser.parse_args(arguments)
     curve.PORTABLE = options.portable
+    curve.MOST_LANES = 1 if options.portable else 8
     print("AVX-512 IFMA" if curve.native.has_ifma() and not options.portable else "Portable code")
     for probes in options.probes:
         measure(probes, options.homes if probes <= 100 else min(options.homes, 100))

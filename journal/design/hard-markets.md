@@ -60,6 +60,14 @@ One part was waste. Each check of a batch has a fixed cost, and a batch of 900 k
 | a home, at 1,260 prices | 158 | 94 |
 | a host of 50 homes, on the whole grid | 715 | 204 |
 
+On real processes, 5,000 homes in ten cells then ran with the standard faults on three cores of a busy machine. The size rule for looks was switched off, and the blur was scaled to act as it does at 50,000.
+Every interval had one look and one pass, and `check` found only that so small a fleet may not look. These are single runs at ef541bf7, in which the waits for dead homes took most of the time.
+
+| market | prices | seconds of the pass, after the first interval | the median interval | the first |
+|---|---|---|---|---|
+| with jumps | 132 to 169 | 6.6 to 7.4 | 10.2 | 19.2 |
+| inelastic | 1,291 to 1,411 | 7.5 to 8.2 | 11.3 | 25.2 |
+
 ## The look's own time
 
 It took 1.05 to 1.25 s at 400,000 homes, and seven eighths of its bids were in after 0.58 s. The leader already goes on with three quarters of the homes, and makes two requests.

@@ -77,8 +77,12 @@ The limit of 25,000 homes was switched off.
 | the whole grid | portable | 4.8, 5.3, 5.2, 4.7, 5.3 | 151 |
 | **the whole grid** | **IFMA** | 3.7, 3.0, 3.0, 3.2, 3.0 | 88 |
 | the same again | | 3.2, 3.2, 3.0, 3.1, 3.2 | 85 |
+| the whole grid, later, at a load of 80 | AVX2 | 2.9, 3.6, 3.2, 3.1, 3.5 | 97 |
 
-**So neither change gains anything by itself.** Without IFMA, on one machine, the slowest interval is as before and a calm one is slower. Hosts with machines of their own would gain either way.
+**So neither change gains anything by itself.** With the portable prover, on one machine, the slowest interval is as before and a calm one is slower. Hosts with machines of their own would gain either way.
+Many servers lack AVX-512, so the prover got four lanes of AVX2 too. At a load of 50, the host's proof of the whole grid took 65 ms in one lane, 31 in four and 18 in eight.
+Valgrind finds no secret branch or address in the AVX2 code, with gcc 12 at four settings. It can't run the IFMA code, whose disassembly we read. Neither was tried with clang.
+
 A fleet of 25,000 homes or more now sums the grid on up to 1,250 hosts. Such a fleet is one cell, so it loses no look. A host sends 110 kB in an interval, where it sent 30.
 
 ## What is left

@@ -25,6 +25,8 @@ from hushgrid.proof.curve import Q, generator
 from hushgrid.proof.keys import key_pair
 
 P = 2**255 - 19
+LANES = 1, 4, 8
+"""A processor that lacks the wider ones runs a narrower one in their place."""
 FRESH = bytes(range(32))
 IDENTITY = (0).to_bytes(32, "little") + (1).to_bytes(32, "little")
 

@@ -9,7 +9,7 @@ from cryptography.hazmat.primitives.asymmetric.x25519 import X25519PrivateKey, X
 
 from hushgrid.proof import Row, commit, curve, reference
 from hushgrid.proof.curve import Q, generator, native
-from tests.proof.support import IDENTITY, P, small_points, written
+from tests.proof.support import IDENTITY, LANES, P, small_points, written
 
 RFC_8032 = [  # section 7.1, tests 1 to 3: secret key, public key, message, signature
     (
@@ -65,8 +65,9 @@ def compressed(point):
 
 
 def both_ways(point, factor):
-    product = native.secret_sum(native.tabulate(point), packed([factor]), curve.PORTABLE)
-    assert native.public_sum(point, packed([factor]), curve.PORTABLE) == product
+    product = native.public_sum(point, packed([factor]), curve.PORTABLE)
+    for lanes in LANES:
+        assert native.secret_sum(native.tabulate(point), packed([factor]), lanes) == product
     return product
 
 
@@ -143,10 +144,11 @@ def test_factors_of_every_length_agree_in_both_sums(either_path):
         both_ways(generator("U"), 2**bits - 1)
 
 
-def test_secret_sums_take_odd_and_negative_factors(odd_points, either_path):
+@pytest.mark.parametrize("lanes", LANES)
+def test_secret_sums_take_odd_and_negative_factors(odd_points, lanes):
     for point in random.Random(4).sample(odd_points, 3):
         for factor in [*ODD_FACTORS, *(-f - 1 for f in ODD_FACTORS)]:
-            product = native.secret_sum(native.tabulate(written(point)), packed([factor]), curve.PORTABLE)
+            product = native.secret_sum(native.tabulate(written(point)), packed([factor]), lanes)
             assert product == written(reference.combination([(factor % (8 * Q), point)]))
 
 

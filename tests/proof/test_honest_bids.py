@@ -30,6 +30,7 @@ from hushgrid.proof import (
 from hushgrid_testbed.emulated_proof import prove_openly
 from tests.proof.support import (
     FRESH,
+    LANES,
     challenges,
     context_of,
     falling_kw,
@@ -92,7 +93,6 @@ def test_both_verifiers_accept_a_window_and_a_ladder(probes, size, either_path):
     )
 
 
-@pytest.mark.skipif(not curve.native.has_ifma(), reason="this processor has no AVX-512 IFMA")
 @given(rated_bids())
 @settings(max_examples=30, deadline=None)
 def test_a_proof_is_the_same_on_every_processor(rated):
@@ -100,9 +100,10 @@ def test_a_proof_is_the_same_on_every_processor(rated):
     about = context_of(len(bid_kw)), member_of(1, rating_kw), bid_kw
     proved = proved_by(*about)
     commitment = commit(proved.input)
-    with mock.patch.object(curve, "PORTABLE", True):
-        assert proved_by(*about) == proved
-        assert commit(proved.input) == commitment
+    for lanes in LANES:
+        with mock.patch.object(curve, "MOST_LANES", lanes):
+            assert proved_by(*about) == proved
+            assert commit(proved.input) == commitment
 
 
 def test_the_whole_grid_is_checked_and_added_as_it_comes():

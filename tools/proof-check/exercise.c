@@ -59,6 +59,7 @@ static table *random_tables(int count) {
 static void prove(const batch *b, size_t i, u8 *entry, u8 *proof) {
     const shape *s = &b->shape;
     const claim *drawn = &b->claims[i];
+    int most_lanes = MOST_LANES >> i % 3; /* 8, 4 or 1 in effect */
     u8 *key_draw = secret_bytes(X25519_BYTES), *draws = random_bytes(draws_bytes(s));
     u8 *roots = malloc(ROOT_BYTES * s->roots);
     u8 *row = malloc(row_bytes(s->probes)), of_row[POINT_BYTES];
@@ -76,7 +77,7 @@ static void prove(const batch *b, size_t i, u8 *entry, u8 *proof) {
     publish(entry, ENTRY_BYTES);
 
     round_bid(roots, s, RATING, (const u8 *)bid);
-    witness w = {*s, roots, draws, .portable = i % 2};
+    witness w = {*s, roots, draws, most_lanes};
     write_commitment(proof + C_AT, &w, RATING);
     publish(proof + C_AT, POINT_BYTES);
     write_t1(proof + T1_AT, &w, drawn->g);
@@ -91,7 +92,7 @@ static void prove(const batch *b, size_t i, u8 *entry, u8 *proof) {
     draw_row(mask, random, s->probes, 106);
     add_row(row, mask, s->probes, false);
     add_row(row, mask, s->probes, true);
-    commit_row(of_row, s, row, i % 2);
+    commit_row(of_row, s, row, most_lanes);
     publish(of_row, POINT_BYTES);
     CHECK(!memcmp(of_row, proof + C_AT, POINT_BYTES));
 

@@ -2,8 +2,8 @@
 
 Shape = tuple[bytes, int, int]
 """The generators' tables, the number of probes, and the roots for each probe."""
-Witness = tuple[Shape, bytes, bytes] | tuple[Shape, bytes, bytes, bool]
-"""The shape, the roots, the random draws, and whether to keep to the portable code."""
+Witness = tuple[Shape, bytes, bytes] | tuple[Shape, bytes, bytes, int]
+"""The shape, the roots, the random draws, and the most lanes that it may use."""
 Claim = tuple[bytes, bytes, bytes, bytes, bytes, int]
 """A member's entry, its proof, g, the picks, e and f together, and a weight of 64 bits."""
 
@@ -19,7 +19,7 @@ def add_points(added: bytes, taken_off: bytes, /) -> bytes: ...
 def public_sum(points: bytes, factors: bytes, portable: bool, /) -> bytes:
     """Adds up multiples in a time that depends on the factors, which are unsigned."""
 
-def secret_sum(tables: bytes, factors: bytes, portable: bool = False, /) -> bytes:
+def secret_sum(tables: bytes, factors: bytes, most_lanes: int = 8, /) -> bytes:
     """Adds up multiples in constant time. The factors are signed."""
 
 def key_of(exchange_public: bytes, /) -> bytes | None: ...
@@ -33,7 +33,7 @@ def weigh_rows(probes: int, rows: tuple[bytes, ...], weights: bytes, /) -> bytes
     """Returns a scalar for each cell and the blinding: their sum under weights of 8 bytes, with no wrap."""
 
 def draw_row(probes: int, random: bytes, bits: int, /) -> bytes: ...
-def commit_row(shape: Shape, row: bytes, portable: bool = False, /) -> bytes: ...
+def commit_row(shape: Shape, row: bytes, most_lanes: int = 8, /) -> bytes: ...
 def commit_public(generators: bytes, row: bytes, cell_bytes: int, portable: bool, /) -> bytes:
     """Returns Com(row) in a time that depends on it. Its cells are signed and of 16 bytes, or scalars."""
 

@@ -22,6 +22,8 @@ SPARE_ROOTS = 9
 TRIALS = 80
 PORTABLE = False
 """Tests and benchmarks set this to run the portable code on a processor that has AVX-512 IFMA."""
+MOST_LANES = 8
+"""Likewise for sums of secret multiples. They use 8 with IFMA, 4 with AVX2, and otherwise 1."""
 
 _BASE_POINT = bytes.fromhex("58" + "66" * 31)
 _NONCE = bytes(12)

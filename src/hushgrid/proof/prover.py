@@ -82,7 +82,7 @@ def _attempt(context: Context, member: Member, key: bytes, roots: bytes, random_
     each = member.roots_per_probe
     count = transcript.roots_in(context.probes, each)
     draws = curve.stream(random_key, Z_BYTES * count + S_BYTES * TRIALS + BLINDINGS * curve.SCALAR_DRAW_BYTES)
-    witness = curve.shape(context.probes, each), roots, draws, curve.PORTABLE
+    witness = curve.shape(context.probes, each), roots, draws, curve.MOST_LANES
 
     commitment = native.commitment(witness, member.rating)
     state = transcript.after_commitment(context, member, commitment)

@@ -90,7 +90,7 @@ class Commitment:
 
 def commit(row: Row) -> Commitment:
     """Returns Com(row), in constant time. It is `E` for a mask, `K` for a seal, and `S` for a set's seals."""
-    return Commitment(native.commit_row(curve.shape(row.probes, 1), row.data, curve.PORTABLE))
+    return Commitment(native.commit_row(curve.shape(row.probes, 1), row.data, curve.MOST_LANES))
 
 
 def commit_sealed(row: Row) -> Commitment:

@@ -30,7 +30,7 @@ static void write_key_pair(u8 out[SCALAR_BYTES + POINT_BYTES], const table *base
     key = words_mod_q(key.word, 4);
     memcpy(out, &key, SCALAR_BYTES);
     secret_sum sum;
-    begin_sum(&sum, true);
+    begin_sum(&sum, 1);
     add_secret(&sum, base, key, 253);
     write_sum(out + SCALAR_BYTES, &sum);
 

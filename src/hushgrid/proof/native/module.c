@@ -49,9 +49,8 @@ static int to_witness(PyObject *given, void *out) {
     witness *w = out;
     PyObject *roots, *draws;
     if (!require(PyTuple_Check(given), "a witness is a tuple")) return 0;
-    int portable = 0;
-    if (!PyArg_ParseTuple(given, "O&SS|p", to_shape, &w->shape, &roots, &draws, &portable)) return 0;
-    w->portable = portable;
+    w->most_lanes = MOST_LANES;
+    if (!PyArg_ParseTuple(given, "O&SS|i", to_shape, &w->shape, &roots, &draws, &w->most_lanes)) return 0;
     w->roots = in(roots);
     w->draws = in(draws);
     return has_size(roots, ROOT_BYTES * w->shape.roots) && has_size(draws, draws_bytes(&w->shape));
@@ -136,9 +135,9 @@ static PyObject *py_public_sum(PyObject *self, PyObject *args) {
     return is_done ? bytes_of_point(&sum) : PyErr_NoMemory();
 }
 
-static void write_secret_sum(u8 *out, const table *tables, const u8 *factors, size_t count, bool portable) {
+static void write_secret_sum(u8 *out, const table *tables, const u8 *factors, size_t count, int most_lanes) {
     secret_sum sum;
-    begin_sum(&sum, portable);
+    begin_sum(&sum, most_lanes);
     for (size_t k = 0; k < count; k++)
         add_secret(&sum, &tables[k], read_scalar(factors + SCALAR_BYTES * k, SCALAR_BYTES), 255);
     write_sum(out, &sum);
@@ -146,12 +145,12 @@ static void write_secret_sum(u8 *out, const table *tables, const u8 *factors, si
 
 static PyObject *py_secret_sum(PyObject *self, PyObject *args) {
     PyObject *tables, *factors;
-    int portable = 0;
-    if (!PyArg_ParseTuple(args, "SS|p", &tables, &factors, &portable)) return NULL;
+    int most_lanes = MOST_LANES;
+    if (!PyArg_ParseTuple(args, "SS|i", &tables, &factors, &most_lanes)) return NULL;
     size_t count = size_of(factors) / SCALAR_BYTES;
     if (!has_size(factors, count * SCALAR_BYTES) || !are_tables(tables, count)) return NULL;
     PyObject *out = new_bytes(POINT_BYTES);
-    if (out) WITHOUT_GIL(write_secret_sum(into(out), (const table *)in(tables), in(factors), count, portable));
+    if (out) WITHOUT_GIL(write_secret_sum(into(out), (const table *)in(tables), in(factors), count, most_lanes));
     return out;
 }
 
@@ -229,11 +228,11 @@ static PyObject *py_draw_row(PyObject *self, PyObject *args) {
 static PyObject *py_commit_row(PyObject *self, PyObject *args) {
     shape s;
     PyObject *row;
-    int portable = 0;
-    if (!PyArg_ParseTuple(args, "O&S|p", to_shape, &s, &row, &portable)) return NULL;
+    int most_lanes = MOST_LANES;
+    if (!PyArg_ParseTuple(args, "O&S|i", to_shape, &s, &row, &most_lanes)) return NULL;
     if (!has_size(row, row_bytes(s.probes))) return NULL;
     PyObject *out = new_bytes(POINT_BYTES);
-    if (out) WITHOUT_GIL(commit_row(into(out), &s, in(row), portable));
+    if (out) WITHOUT_GIL(commit_row(into(out), &s, in(row), most_lanes));
     return out;
 }
 

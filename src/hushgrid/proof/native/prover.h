@@ -10,7 +10,7 @@ enum { RHO, RHO1, RHO0, BLINDINGS };
 typedef struct {
     shape shape;
     const u8 *roots, *draws;
-    bool portable;
+    int most_lanes;
 } witness;
 
 INLINE size_t draws_bytes(const shape *s) {
@@ -74,7 +74,7 @@ static void write_input(u8 *row, const witness *w, u64 rating, u64 scale) {
 static void write_commitment(u8 out[POINT_BYTES], const witness *w, u64 rating) {
     const shape *s = &w->shape;
     secret_sum sum;
-    begin_sum(&sum, w->portable);
+    begin_sum(&sum, w->most_lanes);
     for (int k = 0; k < s->probes; k++) {
         scalar fall = scalar_of(fall_at(w, k));
         if (k == 0) subtract(&fall, scalar_of(rating));
@@ -108,7 +108,7 @@ static void add_squares(secret_sum *sum, const witness *w, const u8 *g_bytes, bo
 static void write_t1(u8 out[POINT_BYTES], const witness *w, const u8 g[G_BYTES]) {
     const shape *s = &w->shape;
     secret_sum sum;
-    begin_sum(&sum, w->portable);
+    begin_sum(&sum, w->most_lanes);
     add_squares(&sum, w, g, true);
     for (int j = 0; j < s->roots; j++) add_secret(&sum, &s->tables[s->H + j], scalar_of(root(w, j)), 32);
     for (int t = 0; t < TRIALS; t++) add_secret(&sum, &s->tables[s->J + t], scalar_of(beta(w, t)), 56);
@@ -122,7 +122,7 @@ static void write_t0_and_sums(u8 out[TAU_AT - T0_AT], const witness *w, const u8
     const shape *s = &w->shape;
     scalar picked[TRIALS];
     secret_sum sum;
-    begin_sum(&sum, w->portable);
+    begin_sum(&sum, w->most_lanes);
     add_squares(&sum, w, g, false);
     for (int j = 0; j < s->roots; j++) add_secret(&sum, &s->tables[s->H + j], alpha(w, j), 128);
     trial_sums(picked, picks, w->draws, Z_BYTES, s->roots);

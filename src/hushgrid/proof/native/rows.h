@@ -42,9 +42,9 @@ static void draw_row(u8 *row, const u8 *random, size_t probes, int bits) {
 }
 
 /* Com(row) is the sum of (row[k - 1] - row[k]) F[k], where row[-1] = 0, and the blinding times B. */
-static void commit_row(u8 commitment[POINT_BYTES], const shape *s, const u8 *row, bool portable) {
+static void commit_row(u8 commitment[POINT_BYTES], const shape *s, const u8 *row, int most_lanes) {
     secret_sum sum;
-    begin_sum(&sum, portable);
+    begin_sum(&sum, most_lanes);
     scalar fall = {{0}};
     for (int k = 0; k < s->probes; k++, row += CELL_BYTES) {
         scalar cell = read_scalar(row, CELL_BYTES);
