@@ -19,8 +19,8 @@ pytestmark = pytest.mark.processes
 
 
 @pytest.fixture
-def net(tmp_path):
-    with closing(Brokered(tmp_path)) as net:
+def net(tmp_path, request):
+    with closing(Brokered(tmp_path, **getattr(request, "param", {}))) as net:
         yield net
 
 
@@ -70,6 +70,7 @@ def test_knocks_at_a_host_that_does_not_answer_grow_apart(net, monkeypatch):
     assert 5 <= [packet for _, packet in said].count(KNOCK) <= 10
 
 
+@pytest.mark.parametrize("net", [{"hosts": 3, "agents": 3}], ids=["one home each"], indirect=True)
 def test_a_host_of_a_large_fleet_has_long_to_answer_before_the_first_knock(net, monkeypatch):
     monkeypatch.setattr("hushgrid.transport.contact._LATER_S_A_HOST", 1000.0)
     server, host = net.start(COORDINATOR), net.start(HOST_0)
