@@ -241,20 +241,21 @@ def test_what_is_known_of_a_host_outlasts_a_new_directory():
     assert watch.doubt_lasts_s() == 4
 
 
-@pytest.mark.parametrize(("closed", "silent", "wait_s"), [(12, 12, 4), (12, 13, 14), (13, 0, 14)])
-def test_a_few_homes_whose_connections_have_closed_need_only_the_time_to_dial_again(closed, silent, wait_s):
+@pytest.mark.parametrize(("hosts", "wait_s"), [(range(12), 1), (range(13), 11), ([GENERATOR], 30)])
+def test_a_homes_silence_counts_from_when_its_connection_closed_and_is_as_long(hosts, wait_s):
     watch = Watch()
-    watch.lose(range(closed + silent))
-    watch.hung_up_at = dict.fromkeys(range(closed), watch.now)
+    watch.hung_up_at = dict.fromkeys(hosts, watch.now)
+    watch.wait(3)
+    watch.lose(hosts)
     assert watch.doubt_lasts_s() == wait_s
 
 
 def test_a_late_answer_gives_those_that_time_anew():
     watch = Watch()
-    watch.lose(range(25))
-    watch.hung_up_at = dict.fromkeys(range(12), watch.now)
+    watch.hung_up_at = dict.fromkeys(range(12), -100.0)
+    watch.lose(range(13))
     watch.wait(3.5)
-    watch.hear([24])
+    watch.hear([12])
     assert watch.doubt_lasts_s() == 3.5
 
 

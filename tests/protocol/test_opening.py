@@ -35,9 +35,7 @@ def test_it_needs_enough_homes_and_nearly_all_with_cover():
     assert objection([*FLEET, HOMES._replace(without_cover=1300)], 1000, AMONG) == "too_little_cover"
 
 
-@pytest.mark.parametrize(
-    ("kind", "most"), [("recent", 250), ("back", 250), ("unheard", 1250), ("hung_up", 1250)]
-)
+@pytest.mark.parametrize(("kind", "most"), [("recent", 250), ("back", 250), ("unheard", 1250)])
 def test_the_doubts_of_all_cells_add_up(kind, most):
     fleet = [HOMES._replace(doubts=Doubts(**{kind: most / 100}))] * 100
     assert objection(fleet, 1000, AMONG) is None

@@ -15,7 +15,7 @@ from hushgrid.protocol.route import DIRECT
 from hushgrid_testbed.simulator.machines import Process
 from hushgrid_testbed.simulator.nemesis import Nemesis
 from tests.protocol.street import ALL_IN, GENERATORS, LEADER, Street
-from tests.protocol.support import LONG_WAIT_S, USUAL_WAIT_S, once_at
+from tests.protocol.support import LONG_WAIT_S, USUAL_WAIT_S, once_at, play_until
 
 HOMES, CELLS = 80, 4
 HOSTS = np.arange(GENERATORS + HOMES, dtype=np.int32)
@@ -46,9 +46,12 @@ def pause_at_the_gate(street: Street, hosts, seconds: float) -> None:
     once_at(street.cluster, "sending Begin", 0, pause)
 
 
-def hang_up(monkeypatch, hosts) -> None:
-    route = DIRECT._replace(hung_up_at=dict.fromkeys(hosts, 0.0))
-    monkeypatch.setattr(Process, "route_to", lambda _, cell: route if cell else DIRECT)
+def hang_up(monkeypatch, hosts, at: float) -> None:
+    def route_to(process, cell):
+        by_its_clock = at + process.now() - process.true_now()
+        return DIRECT._replace(hung_up_at=dict.fromkeys(hosts, by_its_clock)) if cell else DIRECT
+
+    monkeypatch.setattr(Process, "route_to", route_to)
 
 
 @pytest.mark.parametrize(
@@ -100,17 +103,35 @@ def test_a_neighbour_that_dies_meanwhile_is_waited_for_beside_the_rest():
     assert street.clearing_s[0] < USUAL_WAIT_S + 0.5
 
 
-@pytest.mark.parametrize(
-    ("closed", "wait_s"),
-    [((1, 1, 1, 1), USUAL_WAIT_S), ((3, 2, 2, 2), LONG_WAIT_S)],
-    ids=["some", "too many"],
-)
-def test_homes_whose_connections_have_closed_have_an_allowance_of_their_own(monkeypatch, closed, wait_s):
-    hang_up(monkeypatch, of_each_cell(*closed))
-    street, dead = town(), of_each_cell(3, 3, 3, 3)
+def test_homes_whose_connections_closed_long_before_the_gate_need_only_the_short_wait(monkeypatch):
+    hang_up(monkeypatch, dead := of_each_cell(2, 2, 2, 2), GATE_S - USUAL_WAIT_S)
+    street = town()
     pause_at_the_gate(street, dead, 1e6)
     assert street.outcomes == [("fresh", dead)]
-    assert wait_s <= street.clearing_s[0] < wait_s + 1
+    assert street.clearing_s[0] < SHORT_WAIT_S + 1
+
+
+def test_an_outage_that_resets_some_connections_is_waited_for_like_one_that_resets_none(monkeypatch):
+    hang_up(monkeypatch, of_each_cell(2, 2, 1, 1), GATE_S)
+    street = town()
+    pause_at_the_gate(street, of_each_cell(3, 3, 3, 3), 6.0)
+    assert street.outcomes == [ALL_IN]
+
+
+def test_homes_that_are_back_count_though_their_own_cell_could_do_without_them(monkeypatch):
+    monkeypatch.setattr(doubt, "HARDLY_MATTER", 0.05)
+    street = town()
+    pause_at_the_gate(street, of_each_cell(2, 1, 1, 1), 2.2)
+    assert street.outcomes == [ALL_IN]
+    assert street.clearing_s[0] < USUAL_WAIT_S
+
+
+def test_a_cell_that_is_cut_off_while_the_leader_waits_for_its_dead_moves():
+    street, dead = town(deadline_s=120.0), of_each_cell(2, 2, 2, 2)
+    pause_at_the_gate(street, dead, 1e6)
+    play_until(street.cluster, GATE_S + 2.5)
+    Nemesis(street.cluster).cut_from_brokers(Peer("concentrator", 0), 1e6)
+    assert street.outcomes == [("fresh", dead)]
 
 
 def test_a_leader_that_adds_up_nothing_gets_totals_that_are_beyond_doubt():

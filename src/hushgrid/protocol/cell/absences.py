@@ -278,34 +278,26 @@ class Absences:
         return not is_calm or any(it.silent_s < it.least_s for it in self._judged(missing).values())
 
     def doubts(self, missing: Iterable[int]) -> m.Doubts:
-        return doubt.doubts_of(self._judged(missing), doubt.allowance_of(self._homes), self._waits)
+        return doubt.weigh(self._judged(missing).values(), self._waits)
 
     def _judged(self, missing: Iterable[int]) -> dict[int, Missing]:
         """A host that it knows nothing of is in doubt."""
-        is_a_wave, judged, hung_up = self.is_a_wave, {}, None
+        is_a_wave, judged, route = self.is_a_wave, {}, None
         for host in missing:
             row = self._rows.get(host)
             if row is None or (is_a_wave and row.is_down and not row.has_restarted):
                 judged[host] = Missing(0.0, self._weights[host], math.inf)
             elif not row.is_down:
-                hung_up = self._hung_up() if hung_up is None else hung_up
-                is_back = row.ready_at_s < math.inf
-                judged[host] = Missing(
-                    self._silent_s(host, row),
-                    self._weights[host],
-                    self._least_s(host, row),
-                    has_hung_up=host in hung_up and not is_back,
-                    is_back=is_back,
-                )
+                route, is_back = route or self._route(), row.ready_at_s < math.inf
+                silent_s = self._silent_s(host, row, 0.0 if is_back else self._hung_up_s(host, route))
+                judged[host] = Missing(silent_s, self._weights[host], self._least_s(host, row), is_back)
         return judged
 
-    def _hung_up(self) -> set[int | None]:
-        """Returns those that have had the usual wait to dial again. A late answer gives them that anew."""
-        if self._listened_s < self._late_answer.counts_from_s(self._listened_s) + self._waits.usual_s:
-            return set()
-        route = self._route()
-        by_at = min(self._now(), route.sound_at) - self._waits.usual_s
-        return {self._own(number) for number, at in route.hung_up_at.items() if at <= by_at}
+    def _hung_up_s(self, host: int, route: Route) -> float:
+        """A closed connection only dates a home's silence, since its line may have failed and not the home."""
+        assert self.cell
+        at = route.hung_up_at.get(self.cell.host_numbers[host])
+        return 0.0 if at is None or self._has_a_generator(host) else min(self._now(), route.sound_at) - at
 
     @property
     def may_borrow(self) -> bool:
@@ -333,11 +325,12 @@ class Absences:
     def _times_missed(self, host: int) -> int:
         return self._misses[host].times if host in self._misses else 0
 
-    def _silent_s(self, host: int, row: _Row) -> float:
+    def _silent_s(self, host: int, row: _Row, hung_up_s: float = 0.0) -> float:
         if row.ready_at_s < math.inf:
             return row.ready_at_s - row.since_s
         answer = self._any_late_answer if host in self._stragglers else self._late_answer
-        return self._listened_s - max(row.since_s, answer.counts_from_s(self._listened_s))
+        now_s = self._listened_s
+        return now_s - max(min(row.since_s, now_s - hung_up_s), answer.counts_from_s(now_s))
 
     def _least_s(self, host: int, row: _Row) -> float:
         """A host that was lately left out gets longer, so that none is left out again and again."""

@@ -8,7 +8,7 @@ takes, since the more it could move the price. docs/waiting.md has an example.
 from collections.abc import Collection, Iterable, Mapping
 from typing import Literal, NamedTuple
 
-from msgspec.structs import astuple, replace
+from msgspec.structs import astuple
 
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.messages import Doubts
@@ -46,8 +46,6 @@ class Missing(NamedTuple):
     """How many usual homes it weighs."""
     least_s: float
     """It is in doubt for so long, however few others are missing."""
-    has_hung_up: bool = False
-    """Its connection has closed, and it has had the time to dial again."""
     is_back: bool = False
     """It is ready again, too late for the plan."""
 
@@ -69,13 +67,12 @@ def borrowed(cell_homes: float, fleet_homes: float) -> Allowance:
     return Allowance(*(max(own, min(whole, BY_CHANCE * cell_homes)) for own, whole in shares))
 
 
-def _weigh(missing: Collection[Missing], waits: Waits) -> Doubts:
-    lately = [each for each in missing if each.silent_s < waits.long_s]
-    unheard = [each for each in lately if not each.has_hung_up]
+def weigh(missing: Collection[Missing], waits: Waits) -> Doubts:
+    unheard = [each for each in missing if each.silent_s < waits.long_s]
     return Doubts(
-        recent=sum(each.homes for each in unheard if each.silent_s < waits.usual_s),
         unheard=sum(each.homes for each in unheard),
-        hung_up=sum(each.homes for each in lately if each.has_hung_up),
+        recent=sum(each.homes for each in unheard if each.silent_s < waits.usual_s),
+        back=sum(each.homes for each in unheard if each.is_back),
     )
 
 
@@ -84,20 +81,13 @@ def add_up(doubts: Iterable[Doubts]) -> Doubts:
 
 
 def wait_for(doubts: Doubts, allowance: Allowance) -> Literal["short", "usual", "long"]:
-    if max(doubts.unheard, doubts.hung_up) > allowance.most:
+    if doubts.unheard > allowance.most:
         return "long"
     return "usual" if doubts.recent > allowance.few else "short"
 
 
 def in_doubt(missing: Mapping[int, Missing], allowance: Allowance, waits: Waits) -> set[int]:
     """Takes all the hosts that a cell lacks."""
-    wait = wait_for(_weigh(missing.values(), waits), allowance)
+    wait = wait_for(weigh(missing.values(), waits), allowance)
     needed_s = {"short": 0.0, "usual": waits.usual_s, "long": waits.long_s}[wait]
     return {host for host, each in missing.items() if each.silent_s < max(needed_s, each.least_s)}
-
-
-def doubts_of(missing: Mapping[int, Missing], own: Allowance, waits: Waits) -> Doubts:
-    """Takes all the hosts that a cell lacks, and the allowance of that cell alone."""
-    let_go_early = (missing[host] for host in in_doubt(missing, own, waits))
-    back = sum(each.homes for each in let_go_early if each.is_back)
-    return replace(_weigh(missing.values(), waits), back=back)

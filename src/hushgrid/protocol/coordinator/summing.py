@@ -26,7 +26,7 @@ from hushgrid.proof import Commitment, Row, false_rows
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.auditor import rules
-from hushgrid.protocol.cell.doubt import allowance_of
+from hushgrid.protocol.cell.doubt import allowance_of, waits_for
 from hushgrid.protocol.coordinator.assignment import OWN
 from hushgrid.protocol.coordinator.cells import Cells
 from hushgrid.protocol.coordinator.election import CLEARLY_MORE
@@ -116,13 +116,17 @@ class Summing:
         return None
 
     def _await_the_missing(self, proved: dict[int, m.CellTotal]) -> Work[None]:
-        """Returns once the fleet's doubts are over, or more than waiting is needed."""
-        allowance = allowance_of(self._fleet.home_count)
+        """Returns once the fleet's doubts are over, or more than waiting is needed.
+
+        Doubts that outlast the long wait may be those of a cell that is cut off. It moves if it owes a total.
+        """
+        few = allowance_of(self._fleet.home_count).few
+        over_at = self._context.now() + waits_for(self._tuning.silence_s, self._gate.deadline_s, 0.0).long_s
         while True:
             self._unproved = {cell for cell, total in self.totals.items() if total != proved.get(cell)}
             if self._objection(with_doubts=False) or not self._objection():
                 return
-            if sum(each.doubts.back for each in self._summed.values()) > allowance.few:
+            if sum(each.doubts.back for each in self._summed.values()) > few or self._context.now() > over_at:
                 self._among = 0
                 return
             self._resources.stopwatch.begin("doubting")

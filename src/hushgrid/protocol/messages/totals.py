@@ -54,13 +54,11 @@ class Sum(BaseMessage, frozen=True, tag="Sum"):
 class Doubts(msgspec.Struct, frozen=True, array_like=True):
     """The weights of the homes that a total lacks, and that have not had the long wait. See `cell.doubt`."""
 
-    recent: Homes = 0.0
-    """Those of the `unheard` that have not had the usual wait."""
     unheard: Homes = 0.0
-    hung_up: Homes = 0.0
-    """Their connections have closed, and they have not dialled again."""
+    recent: Homes = 0.0
+    """Those of them that have not had the usual wait either."""
     back: Homes = 0.0
-    """Those of the `unheard` that are ready again, and that the cell by itself would have waited for."""
+    """Those of them that a new plan would have."""
 
 
 class CellTotal(msgspec.Struct, frozen=True, array_like=True):
