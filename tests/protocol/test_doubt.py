@@ -145,6 +145,17 @@ def test_a_short_stall_wins_the_others_only_as_long_again():
     assert watch.doubt_lasts_s() == 2
 
 
+def test_so_it_is_just_after_a_host_has_come_back_from_a_long_silence():
+    watch = Watch()
+    watch.lose([200])
+    watch.wait(13)
+    watch.hear([200])
+    watch.lose(range(100))
+    watch.wait(2)
+    watch.hear(range(5, 100))
+    assert watch.doubt_lasts_s() == 2
+
+
 def test_one_host_that_keeps_coming_back_holds_up_nothing_for_long():
     watch = Watch()
     watch.lose(range(5))

@@ -25,6 +25,7 @@ from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell import doubt
 from hushgrid.protocol.cell.closing import FEW_HOSTS
 from hushgrid.protocol.cell.doubt import Missing
+from hushgrid.protocol.cell.late_answers import LateAnswers, stragglers
 from hushgrid.protocol.route import Route
 
 Debt = Literal["seeds", "pass", "echo"]
@@ -34,21 +35,6 @@ _LARGEST_USUAL_RATING_KW = 100.0
 _LARGE_HOME = 10  # times the usual rating
 _NOT_HEALTHY = 3
 """A host that has been left out so often, or after the long wait, gains no more time by that."""
-_STRAGGLES_BY = 1.25  # times the silence of all but the latest few
-
-
-class _LateAnswer(NamedTuple):
-    """The newest, in listening time."""
-
-    at_s: float = -math.inf
-    calm_at_s: float = -math.inf
-    """Until then the silence of others counts from it."""
-
-    def followed_by(self, at_s: float, silent_s: float) -> "_LateAnswer":
-        return _LateAnswer(at_s, max(self.calm_at_s, at_s + silent_s))
-
-    def counts_from_s(self, now_s: float) -> float:
-        return self.at_s if now_s < self.calm_at_s else -math.inf
 
 
 class _Misses(NamedTuple):
@@ -102,8 +88,8 @@ class Absences:
         self._late_s: dict[int, float] = {}
         """By host that has answered late in this interval: after how long."""
         self._stragglers: set[int] = set()
-        self._late_answer = self._any_late_answer = _LateAnswer()
-        """The first is of the hosts that are not stragglers."""
+        self._late_answers, self._all_late_answers = LateAnswers(), LateAnswers()
+        """The first are those of the hosts that are not stragglers."""
         self._weights: list[float] = []
         self._homes = 0.0
         self._listened_s = 0.0
@@ -137,7 +123,7 @@ class Absences:
         }
         self.lost.clear()
         self._begun_again.clear()
-        self._stragglers, self._late_s = _stragglers(self._late_s, len(self._weights)), {}
+        self._stragglers, self._late_s = stragglers(self._late_s, len(self._weights)), {}
 
     def _renumber(self, cell: Fleet) -> None:
         numbers = self.cell.host_numbers if self.cell else ()
@@ -251,9 +237,9 @@ class Absences:
         if row.is_down:
             self._note_a_return(host)
         elif (silent_s := min(now_s, row.ready_at_s) - row.since_s) >= waits.short_s:
-            self._any_late_answer = self._any_late_answer.followed_by(now_s, silent_s)
+            self._all_late_answers.note(now_s, silent_s)
             if host not in self._stragglers:
-                self._late_answer = self._late_answer.followed_by(now_s, silent_s)
+                self._late_answers.note(now_s, silent_s)
             if not row.is_out:
                 self._late_s[host] = max(silent_s, self._late_s.get(host, 0.0))
 
@@ -274,7 +260,7 @@ class Absences:
 
     def expects_any(self, missing: Iterable[int]) -> bool:
         """Returns whether any has yet to have its own wait, or late answers show that more may come."""
-        is_calm = self._listened_s >= self._late_answer.calm_at_s
+        is_calm = self._late_answers.newest_s(self._listened_s) == -math.inf
         return not is_calm or any(it.silent_s < it.least_s for it in self._judged(missing).values())
 
     def doubts(self, missing: Iterable[int]) -> m.Doubts:
@@ -294,7 +280,7 @@ class Absences:
         return judged
 
     def _hung_up_s(self, host: int, route: Route) -> float:
-        """A closed connection only dates a home's silence, since its line may have failed and not the home."""
+        """A closed connection only dates a home's silence, since it may be its line that has failed."""
         assert self.cell
         at = route.hung_up_at.get(self.cell.host_numbers[host])
         return 0.0 if at is None or self._has_a_generator(host) else min(self._now(), route.sound_at) - at
@@ -302,8 +288,7 @@ class Absences:
     @property
     def may_borrow(self) -> bool:
         """Returns False while late answers show that a host which is left out early would be back."""
-        at_s, calm_at_s = self._late_answer
-        return self._listened_s >= min((at_s + calm_at_s) / 2, at_s + self._waits.usual_s)
+        return self._late_answers.are_ebbing(self._listened_s, self._waits.usual_s)
 
     @property
     def is_a_wave(self) -> bool:
@@ -328,9 +313,9 @@ class Absences:
     def _silent_s(self, host: int, row: _Row, hung_up_s: float = 0.0) -> float:
         if row.ready_at_s < math.inf:
             return row.ready_at_s - row.since_s
-        answer = self._any_late_answer if host in self._stragglers else self._late_answer
+        answers = self._all_late_answers if host in self._stragglers else self._late_answers
         now_s = self._listened_s
-        return now_s - max(min(row.since_s, now_s - hung_up_s), answer.counts_from_s(now_s))
+        return now_s - max(min(row.since_s, now_s - hung_up_s), answers.newest_s(now_s))
 
     def _least_s(self, host: int, row: _Row) -> float:
         """A host that was lately left out gets longer, so that none is left out again and again."""
@@ -370,9 +355,3 @@ def _weights_of(cell: Fleet) -> list[float]:
     weights = np.where(is_rated, np.maximum(1.0, ratings_kw / usual_kw), 1.0)
     weights_by_host: list[float] = np.bincount(cell.host[cell.homes], weights, cell.hosts).tolist()
     return weights_by_host
-
-
-def _stragglers(late_s: dict[int, float], hosts: int) -> set[int]:
-    """Takes the silences of the hosts that answered late. On a busy machine, many of them are only last."""
-    the_rest_s = sorted(late_s.values(), reverse=True)[int(doubt.BY_CHANCE * hosts) :]
-    return {host for host, each_s in late_s.items() if each_s > _STRAGGLES_BY * max(the_rest_s, default=0.0)}
