@@ -9,12 +9,13 @@ import pytest
 from msgspec.structs import replace
 
 from hushgrid.fleet.names import Peer
+from hushgrid.market import search
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.cell import doubt
 from hushgrid.protocol.route import DIRECT
 from hushgrid_testbed.simulator.machines import Process
 from hushgrid_testbed.simulator.nemesis import Nemesis
-from tests.protocol.street import ALL_IN, GENERATORS, LEADER, Street
+from tests.protocol.street import ALL_IN, GENERATORS, LEADER, USUAL_LIMITS, Street
 from tests.protocol.support import LONG_WAIT_S, USUAL_WAIT_S, once_at, play_until
 
 HOMES, CELLS = 80, 4
@@ -132,6 +133,25 @@ def test_a_cell_that_is_cut_off_while_the_leader_waits_for_its_dead_moves():
     play_until(street.cluster, GATE_S + 2.5)
     Nemesis(street.cluster).cut_from_brokers(Peer("concentrator", 0), 1e6)
     assert street.outcomes == [("fresh", dead)]
+
+
+def test_a_second_pass_has_only_what_the_first_has_left_of_the_allowance(monkeypatch):
+    monkeypatch.setattr(search, "_FEWEST_HOMES_FOR_A_WINDOW", 0)
+    monkeypatch.setattr(search, "_REACH_A_KW", 0)
+    street, first = town(limits=USUAL_LIMITS, deadline_s=120.0), of_each_cell(2, 2, 1, 1)
+    second = of_each_cell(3, 3, 3, 3) - first
+    pause_at_the_gate(street, first, 10.0)
+
+    def pause_the_second(said):
+        if said.announce.number == 2 and second:
+            for host in second:
+                street.cluster.network.processes[Peer("host", host)].pause(6.0)
+            second.clear()
+        return said
+
+    street.alter("concentrator", m.Begin, pause_the_second)
+    assert street.outcomes == [("fresh", first)]
+    assert not second
 
 
 def test_a_leader_that_adds_up_nothing_gets_totals_that_are_beyond_doubt():

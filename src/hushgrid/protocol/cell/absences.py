@@ -72,6 +72,8 @@ class Absences:
         self.cell: Fleet | None = None
         self.lost = Counter[int]()
         """By host: how many plans of this interval it has dropped out of."""
+        self.shut_out: Set[int] = frozenset()
+        """An opened set has lacked them, so they can't come back. They still weigh on the allowance."""
         self._now = now
         self._route = route
         self._may_be_adopting = may_be_adopting
@@ -122,6 +124,7 @@ class Absences:
             if not row.was_heard and row.ready_at_s == math.inf
         }
         self.lost.clear()
+        self.shut_out = frozenset()
         self._begun_again.clear()
         self._stragglers, self._late_s = stragglers(self._late_s, len(self._weights)), {}
 
@@ -133,6 +136,7 @@ class Absences:
         self.lost = Counter({own[host]: plans for host, plans in self.lost.items() if host in own})
         self._late_s = {own[host]: late_s for host, late_s in self._late_s.items() if host in own}
         self._begun_again = {own[host] for host in self._begun_again if host in own}
+        self.shut_out = {own[host] for host in self.shut_out if host in own}
         self._stragglers = {own[host] for host in self._stragglers if host in own}
         self.cell, self._weights, self._homes = cell, _weights_of(cell), cell.home_count
 
@@ -256,7 +260,9 @@ class Absences:
 
     def in_doubt(self, missing: Iterable[int], among: int = 0) -> set[int]:
         """Takes all the hosts that the cell lacks. The leader may judge them `among` the fleet's homes."""
-        return doubt.in_doubt(self._judged(missing), doubt.borrowed(self._homes, among), self._waits)
+        judged = self._judged(missing)
+        allowance = doubt.borrowed(self._homes, among)
+        return doubt.in_doubt(self._spent() | judged, allowance, self._waits) & judged.keys()
 
     def expects_any(self, missing: Iterable[int]) -> bool:
         """Returns whether any has yet to have its own wait, or late answers show that more may come."""
@@ -264,7 +270,12 @@ class Absences:
         return not is_calm or any(it.silent_s < it.least_s for it in self._judged(missing).values())
 
     def doubts(self, missing: Iterable[int]) -> m.Doubts:
-        return doubt.weigh(self._judged(missing).values(), self._waits)
+        return doubt.weigh((self._spent() | self._judged(missing)).values(), self._waits)
+
+    def _spent(self) -> dict[int, Missing]:
+        rows = ((host, self._rows[host]) for host in self.shut_out & self._rows.keys())
+        let_go = self._judged(host for host, row in rows if row.is_out and not row.is_down)
+        return {host: each._replace(is_back=False) for host, each in let_go.items()}
 
     def _judged(self, missing: Iterable[int]) -> dict[int, Missing]:
         """A host that it knows nothing of is in doubt."""

@@ -141,6 +141,7 @@ class CellSumming:
         """`offset_s` is that of the market's time, in which the request is dated."""
         began_at = self._context.now()
         self.roster.obey(request)
+        self._absences.shut_out = self.roster.shut_out()
         self._among = request.among if request.among > self.fleet.home_count else 0
         self._is_asked_again = request.announce == self._announce
         if not self._is_asked_again:

@@ -35,6 +35,10 @@ class Roster:
         """Returns those that have an eligible agent."""
         return {*np.flatnonzero(self._by_host(self.eligible)).tolist()}
 
+    def shut_out(self) -> set[int]:
+        """Returns the hosts that have no eligible agent, by the leader's word alone."""
+        return {*np.flatnonzero(self._by_host(~self._excluded)).tolist()} - self.hosts()
+
     def homes(self) -> Ints:
         """Returns, by host, how many are eligible."""
         homes = self._by_host(self.eligible & self.fleet.homes)
