@@ -156,6 +156,18 @@ def test_so_it_is_just_after_a_host_has_come_back_from_a_long_silence():
     assert watch.doubt_lasts_s() == 2
 
 
+@pytest.mark.parametrize(
+    ("verdicts", "wait_s"), [([], 11), (["silent"], 0), (["silent", "overdue", "silent"], 12.5)]
+)
+def test_a_home_that_is_at_work_has_the_long_wait_unless_it_falls_silent_for_good(verdicts, wait_s):
+    watch = Watch()
+    watch.lose([0])
+    watch.wait(3)
+    for verdict in "overdue", *verdicts:
+        watch.table.note_verdicts({0: verdict})
+    assert watch.doubt_lasts_s() == wait_s
+
+
 def test_one_host_that_keeps_coming_back_holds_up_nothing_for_long():
     watch = Watch()
     watch.lose(range(5))

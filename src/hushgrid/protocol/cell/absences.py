@@ -13,7 +13,7 @@ each other, and they get longer.
 
 import math
 from collections import Counter
-from collections.abc import Callable, Iterable, Set
+from collections.abc import Callable, Iterable, Mapping, Set
 from dataclasses import dataclass
 from typing import Literal, NamedTuple, get_args
 
@@ -23,7 +23,7 @@ from hushgrid.fleet.fleet import Fleet
 from hushgrid.protocol import messages as m
 from hushgrid.protocol import timeouts
 from hushgrid.protocol.cell import doubt
-from hushgrid.protocol.cell.closing import FEW_HOSTS
+from hushgrid.protocol.cell.closing import FEW_HOSTS, Verdict
 from hushgrid.protocol.cell.doubt import Missing
 from hushgrid.protocol.cell.late_answers import LateAnswers, stragglers
 from hushgrid.protocol.route import Route
@@ -213,9 +213,15 @@ class Absences:
         if (host := self._own(number)) is not None:
             self._rows.setdefault(host, _Row(self._listened_s)).was_heard = False
 
-    def note_at_work(self, hosts: Iterable[int]) -> None:
-        for host in hosts:
-            self._rows[host].is_at_work = True
+    def note_verdicts(self, absent: Mapping[int, Verdict]) -> None:
+        """A host that was at work may have died since. Its silence then counts from its last answer, once."""
+        for host, verdict in absent.items():
+            row = self._rows[host]
+            if verdict == "overdue":
+                row.is_at_work = True
+            elif row.is_at_work and host not in self._begun_again:
+                self._begun_again.add(host)
+                row.is_at_work, row.since_s = False, max(row.since_s, self._listened_s - self._waits.short_s)
 
     def note_down(self, hosts: Iterable[int]) -> None:
         """The last interval went on without them. That is news only if this node did not run it."""

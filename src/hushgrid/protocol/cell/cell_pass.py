@@ -232,7 +232,8 @@ class CellPass:
             return sorted(absent)
         absences.follow("pass", owing)
         absences.follow("echo", self._debtors.doubted - echoed)
-        absences.note_at_work(at_work := {host for host, why in absent.items() if why == "overdue"})
+        absences.note_verdicts(absent)
+        at_work = {host for host, why in absent.items() if why == "overdue"}
         among = self._among if absences.may_borrow else 0
         in_doubt = absences.in_doubt(owing | self.missing, among) if absent else set()
         if is_a_crowd(len(at_work), len(self.present)):  # a new plan would only begin their work again
