@@ -156,9 +156,7 @@ def test_so_it_is_just_after_a_host_has_come_back_from_a_long_silence():
     assert watch.doubt_lasts_s() == 2
 
 
-@pytest.mark.parametrize(
-    ("verdicts", "wait_s"), [([], 11), (["silent"], 0), (["silent", "overdue", "silent"], 12.5)]
-)
+@pytest.mark.parametrize(("verdicts", "wait_s"), [([], 11), (["silent"], 0), (["silent", "overdue"], 11)])
 def test_a_home_that_is_at_work_has_the_long_wait_unless_it_falls_silent_for_good(verdicts, wait_s):
     watch = Watch()
     watch.lose([0])

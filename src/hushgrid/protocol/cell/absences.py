@@ -50,6 +50,8 @@ class _Row:
     """When it was ready again, too late for the plan. Its silence ended then."""
     is_at_work: bool = False
     """It answers, and does not pay."""
+    fell_silent_s: float = -math.inf
+    """After it had been at work."""
     is_down: bool = False
     is_out: bool = False
     """This interval has gone on without it."""
@@ -154,7 +156,7 @@ class Absences:
         for host, row in self._rows.items():
             if row.since_s <= longest_ago_s and not row.is_down:
                 longest_s = self._waits.generator_s if self._moves_the_price(host) else self._waits.long_s
-                row.is_down = self._silent_s(host, row) >= longest_s
+                row.is_down = self._silent_s(host, row, row.since_s) >= longest_s
 
     def follow(self, debt: Debt, hosts: Set[int]) -> None:
         """Takes all the hosts that now owe an answer of that kind."""
@@ -214,14 +216,13 @@ class Absences:
             self._rows.setdefault(host, _Row(self._listened_s)).was_heard = False
 
     def note_verdicts(self, absent: Mapping[int, Verdict]) -> None:
-        """A host that was at work may have died since. Its silence then counts from its last answer, once."""
+        """A host that was at work may have died since. Its silence then counts from its last answer."""
         for host, verdict in absent.items():
             row = self._rows[host]
             if verdict == "overdue":
-                row.is_at_work = True
-            elif row.is_at_work and host not in self._begun_again:
-                self._begun_again.add(host)
-                row.is_at_work, row.since_s = False, max(row.since_s, self._listened_s - self._waits.short_s)
+                row.is_at_work, row.fell_silent_s = True, -math.inf
+            elif row.is_at_work:
+                row.is_at_work, row.fell_silent_s = False, self._listened_s - self._waits.short_s
 
     def note_down(self, hosts: Iterable[int]) -> None:
         """The last interval went on without them. That is news only if this node did not run it."""
@@ -292,15 +293,17 @@ class Absences:
                 judged[host] = Missing(0.0, self._weights[host], math.inf)
             elif not row.is_down:
                 route, is_back = route or self._route(), row.ready_at_s < math.inf
-                silent_s = self._silent_s(host, row, 0.0 if is_back else self._hung_up_s(host, route))
+                silent_s = self._silent_s(host, row, self._last_heard_s(host, row, route))
                 judged[host] = Missing(silent_s, self._weights[host], self._least_s(host, row), is_back)
         return judged
 
-    def _hung_up_s(self, host: int, route: Route) -> float:
+    def _last_heard_s(self, host: int, row: _Row, route: Route) -> float:
         """A closed connection only dates a home's silence, since it may be its line that has failed."""
         assert self.cell
-        at = route.hung_up_at.get(self.cell.host_numbers[host])
-        return 0.0 if at is None or self._has_a_generator(host) else min(self._now(), route.sound_at) - at
+        since_s = max(row.since_s, row.fell_silent_s)
+        if (at := route.hung_up_at.get(self.cell.host_numbers[host])) is None or self._has_a_generator(host):
+            return since_s
+        return min(since_s, self._listened_s - (min(self._now(), route.sound_at) - at))
 
     @property
     def may_borrow(self) -> bool:
@@ -327,12 +330,11 @@ class Absences:
     def _times_missed(self, host: int) -> int:
         return self._misses[host].times if host in self._misses else 0
 
-    def _silent_s(self, host: int, row: _Row, hung_up_s: float = 0.0) -> float:
+    def _silent_s(self, host: int, row: _Row, since_s: float) -> float:
         if row.ready_at_s < math.inf:
             return row.ready_at_s - row.since_s
         answers = self._all_late_answers if host in self._stragglers else self._late_answers
-        now_s = self._listened_s
-        return now_s - max(min(row.since_s, now_s - hung_up_s), answers.newest_s(now_s))
+        return self._listened_s - max(since_s, answers.newest_s(self._listened_s))
 
     def _least_s(self, host: int, row: _Row) -> float:
         """A host that was lately left out gets longer, so that none is left out again and again."""
