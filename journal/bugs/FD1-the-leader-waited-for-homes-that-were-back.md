@@ -1,5 +1,7 @@
 # FD1. The leader waited until the deadline for homes that were back
 
+Status: fixed
+
 **Found by** an independent test of the faster waits, on real processes, at dd145c51. No release had it.
 
 **How it showed.** Six of 5,000 homes were held up for 2.2 s at a gate. Both cells gave their totals, and the record was stale.

@@ -1,5 +1,7 @@
 # FD2. A cell that was cut off kept its doubts until the deadline
 
+Status: fixed
+
 **Found by** an independent test of the faster waits, on real processes, at dd145c51. No release had it.
 
 **How it showed.** 1.3% of the homes died at a gate. While the leader waited for them, one concentrator lost its brokers. The record was stale.

@@ -1,5 +1,7 @@
 # FD3. A closed connection was taken for a death
 
+Status: fixed
+
 **Found by** an independent test of the faster waits, on real processes, at dd145c51. No release had it.
 
 **How it showed.** 48 of 5,000 homes lost their lines for 6 s, and half of those connections were reset. The price was fresh, and 3.4% low. With no resets it was right.

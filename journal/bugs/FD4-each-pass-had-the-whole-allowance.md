@@ -1,5 +1,7 @@
 # FD4. Each pass had the whole allowance
 
+Status: fixed
+
 **Found by** an independent test of the faster waits, on real processes, at dd145c51. By reading, 34d21b08 has it too.
 
 **How it showed.** 24 of 5,000 homes were held up in the first pass, and 24 others in the second. Each group was under 0.5%. The price was fresh, and 3.4% low.

@@ -14,6 +14,7 @@ today's core. For speed, start with [where the time goes at 400,000 homes](where
 | [Fleets on large hosts](large-hosts.md) | One pass sums the whole grid, so a host that stalls is waited for once | |
 | [Lasting seeds, and the plan before the gate](lasting-seeds.md) | One `Prepare` and one `Ready` a home, with no new protocol | |
 | [Doubt](doubt.md) | Nothing is opened while a missing host may be healthy | |
+| [The doubts of the whole fleet](doubts-of-the-fleet.md) | Cells go ahead early, and the leader waits for their missing homes together | |
 | [Counted rounds](counted-rounds.md) | One rule for when a host is absent, and trees of one level | in part, by [doubt.md](doubt.md) |
 | [The finer rules of timing, cells and clocks](rules-in-detail.md) | The protocol's finer rules, which the manual leaves out | in part, by [counted-rounds.md](counted-rounds.md) |
 | [The timing cases under one rule, and those that stay](timing-cases.md) | Which slow homes the one timing rule keeps in, and which it can't | by [counted-rounds.md](counted-rounds.md) |

@@ -58,9 +58,6 @@ At 95b2a6c3, four of the nine intervals were stale, three prices were 3 to 8% of
 - A trial's deadline of under 60 s cuts the waits to a quarter of it. Otherwise one dead host would make its intervals stale. Faults of servers are never cut short.
 - A cell whose brokers are both gone now costs one stale interval. After that the market goes on without its homes, since otherwise one pair of brokers could stop it for good.
 
-## What could win the time back
+## What won time back
 
-- Judge the 0.5% over the fleet, and not in each cell. With the standard faults about 0.5% die before they have bid, so some cell of many is nearly always over it.
-- Take a connection that the broker has seen close as proof. That is half of the standard crashes.
-- Count the silence of a look towards the pass, and go on sounding out the neighbours of the silent.
-- After a trickle of late answers, the 14 s count from the last of them. That was 17 s in each pass on full cores.
+[The leader now judges the whole fleet](doubts-of-the-fleet.md), which also says what came of the other ideas.
