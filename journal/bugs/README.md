@@ -796,6 +796,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [K11](K11-prices-with-no-unit.md) | prices in cents per kWh, with no unit, passed as per MWh | fixed |
 | [T8](T8-a-relief-called-as-a-gate-closes.md) | a relief with no start was refused if a gate closed as it was called | fixed |
 | [T9](T9-a-relay-that-read-every-socket.md) | any cut in a campaign could stop etcd, on a machine with many sockets | fixed |
+| [KN79](KN79-no-cell-left-a-slow-machine.md) | no cell left a slow machine | fixed |
 | [FD1](FD1-the-leader-waited-for-homes-that-were-back.md) | the leader waited until the deadline for homes that were back | fixed |
 | [FD2](FD2-a-cell-that-was-cut-off-kept-its-doubts.md) | a cell that was cut off kept its doubts until the deadline | fixed |
 | [FD3](FD3-a-closed-connection-was-taken-for-a-death.md) | a closed connection was taken for a death | fixed |
