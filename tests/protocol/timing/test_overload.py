@@ -1,5 +1,6 @@
 """A cell whose homes queue for something that they share takes longer, and loses neither homes nor trees."""
 
+import dataclasses
 from collections import Counter
 
 import pytest
@@ -7,6 +8,7 @@ from msgspec.structs import replace
 
 from hushgrid.protocol import messages as m
 from hushgrid.protocol.device.jobs import NotePass, ProveBids
+from hushgrid_testbed.simulator.cluster import Cluster
 from tests.protocol.street import A_HOME, GENERATORS, HOMES, LEADER, Street, home_at
 from tests.protocol.support import LONG_WAIT_S
 
@@ -111,6 +113,25 @@ def test_homes_in_their_first_pass_do_not_ask_for_the_auditors_head():
     street.alter("host", m.AskHead, lambda ask: in_the_pass.append(bool(street.begun)) or ask)
     assert street.outcome().left_out == set()
     assert 0 < len(in_the_pass) > 10 * sum(in_the_pass)
+
+
+def test_homes_that_were_slow_to_bid_and_are_slow_to_answer_get_their_record_once():
+    street = queued_for(6.0)
+    street.delay({*ALL_HOMES}, 2.0, m.Acted)
+    sent = sent_in(street)
+    assert street.outcome().left_out == set()
+    assert HOMES < sent[m.Commit] < 1.5 * HOMES
+
+
+def test_with_no_period_a_long_pass_takes_no_new_readings_of_the_homes_clocks():
+    street, readings = Street(deadline_s=239.0), []
+    setup = street.cluster.setup
+    street.cluster = Cluster(dataclasses.replace(setup, timetable=replace(setup.timetable, period_s=None)), 0)
+    for home in ALL_HOMES:
+        street.slow_job(home, ProveBids, 66.0)
+    street.alter(LEADER, m.Commit, lambda commit: readings.append(not commit.records) or commit)
+    street.cluster.network.run_until(lambda: street.cluster.interval == 1, 100.0)
+    assert street.cluster.interval == 1 and not any(readings)
 
 
 def test_a_fifth_of_the_homes_may_be_at_work_for_far_longer_than_one_may():

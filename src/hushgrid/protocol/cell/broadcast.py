@@ -5,8 +5,9 @@ it. A far host gets copies of the record in their place, since its round trip wo
 
 So no loss has to be told from silence, and the hosts hold back their answers until all can have acted. Those
 that are still missing are *late* a moment after nearly all have answered. While a crowd is missing, they are
-late only once no answer has come for a patience. Both waits grow by the time that the answers have taken, so
-when everything is slow, no repeat adds to the queue. Hosts that were absent from the pass make no crowd.
+late only once no answer has come for a patience, which is longer if they were slow to bid. Both waits grow by
+the time that the answers have taken, so when everything is slow, no repeat adds to the queue. Hosts that were
+absent from the pass make no crowd.
 """
 
 from collections import Counter
@@ -24,11 +25,14 @@ _HARDLY_ANY = 7  # hosts are missing for each that has answered
 
 
 class Broadcast:
-    def __init__(self, context: Context, interval: int, quiet_s: float, patience_s: float) -> None:
-        """The hosts are told to hold back their answers for `quiet_s`."""
+    def __init__(
+        self, context: Context, interval: int, quiet_s: float, patience_s: float, bidding_s: float = 0.0
+    ) -> None:
+        """The hosts are told to hold back their answers for `quiet_s`. Most took `bidding_s` to bid."""
         self._context = context
         self._notice = m.Committed(interval)
         self._patience_s = patience_s
+        self._crowds_patience_s = max(patience_s, min(bidding_s / 2, timeouts.LONGEST_RESEND_S))
         self.missing: dict[int, m.Commit | None] = {}
         """By host that has yet to answer: what it was sent, once it has had its turn."""
         self._absent: set[int] = set()
@@ -38,7 +42,7 @@ class Broadcast:
         self.acted_at = self._answered_at = context.now()
         """When the last of those that have answered acted."""
         self._quiet_until = self.acted_at + quiet_s
-        self._late_at = self._quiet_until + quiet_s + patience_s
+        self._late_at = self._quiet_until + quiet_s + self._crowds_patience_s
         self._is_a_crowd = True
 
     def expect(self, hosts: Iterable[int], absent: Iterable[int]) -> None:
@@ -73,7 +77,7 @@ class Broadcast:
         if self._is_a_crowd:
             missing = len(self.missing) - len(self._absent)
             self._is_a_crowd = turnout(missing, missing + len(self.answered)) is not Turnout.NEARLY_ALL
-            wait_s = self._patience_s if self._is_a_crowd else timeouts.FIRST_RESEND_S
+            wait_s = self._crowds_patience_s if self._is_a_crowd else timeouts.FIRST_RESEND_S
             took_s = max(0.0, self._context.now() - self._quiet_until)
             self._late_at = self._quiet_until + took_s + wait_s + min(took_s, timeouts.LONGEST_RESEND_S)
 

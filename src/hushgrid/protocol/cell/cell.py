@@ -590,7 +590,8 @@ class Cell:
                     self._stuck_at[host] = acted
         far = self._far(summing) if summing else {}
         self._send_directory()  # it may name the key that has signed
-        return self.delivery.broadcast(request, far, absent)
+        bidding_s = summing.current.bidding_s if summing and summing.current else 0.0
+        return self.delivery.broadcast(request, far, absent, bidding_s)
 
     def _far(self, summing: CellSumming) -> dict[int, float]:
         """Returns, by host that is far, how much longer its round trip is than the usual one."""

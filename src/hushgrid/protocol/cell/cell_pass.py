@@ -144,6 +144,11 @@ class CellPass:
         """Returns the hosts that it has gone on without."""
         return self._not_ready | self.lost
 
+    @property
+    def bidding_s(self) -> float:
+        """How long most hosts took to bid."""
+        return self._debtors.crowd.took_s
+
     def run(self, is_the_last: bool) -> Work[m.CellTotal | NoTotal]:
         """Unless it `is_the_last` plan, it breaks off if it loses a crowd."""
         crowd = {*self._near} - self.setting.were_left_out
@@ -290,8 +295,9 @@ class CellPass:
         owing = self.present - self.book.members.keys()
         due: set[int] = set()
         self._has_most_bids = turnout(len(owing), len(self.present)) is Turnout.NEARLY_ALL
-        if self._has_most_bids and not self._debtors.crowd.is_slow:
+        if self._has_most_bids:
             self._times.reach("most_bids_s")
+        if self._has_most_bids and not self._debtors.crowd.is_slow:
             roles = self.setting.plan.roles
             due = tally.owing_branch.difference(roles[host].parent for host in owing & tally.inside)
             if self._context.now() >= self._sounded_at + timeouts.A_HOMES_SILENCE + 4 * self._debtors.queue_s:

@@ -38,6 +38,11 @@ class Crowd:
         return max(0.0, self._context.now() - self._began_at - self._stops_after_s) if self.hosts else 0.0
 
     @property
+    def took_s(self) -> float:
+        """For how long it was seen to pay, or to be at work."""
+        return self._moved_at - self._began_at
+
+    @property
     def is_slow(self) -> bool:
         return self.overdue_s > self._stops_after_s
 

@@ -211,7 +211,7 @@ class Delivery:
                 self._send(host, [], False)
         now = self._context.now()
         is_due = now >= self._readings_checked_at + timeouts.CHECK_READINGS_EVERY_S
-        if is_due and self._is_sure_of_the_time() and not self.newest.is_under_way():
+        if is_due and self._period_s and self._is_sure_of_the_time() and not self.newest.is_under_way():
             self._readings_checked_at = now
             for host in filter(self._needs_a_new_reading, self.hosts):
                 self._send(host, [], False)
@@ -335,10 +335,13 @@ class Delivery:
             )
         return self._may_lack_directory
 
-    def broadcast(self, deliver: m.Deliver, trips_s: Mapping[int, float], absent: Set[int]) -> Work[None]:
+    def broadcast(
+        self, deliver: m.Deliver, trips_s: Mapping[int, float], absent: Set[int], bidding_s: float = 0.0
+    ) -> Work[None]:
         """Returns the work of sending it. Far hosts go first, and those `absent` from the pass go last.
 
         `trips_s` says, by far host, how much longer its round trip is than the usual one.
+        `bidding_s` is how long most hosts took to bid.
         """
         records = self._records_of(deliver)
         assert records.first == records.last
@@ -346,7 +349,9 @@ class Delivery:
         due = [h for h, at in self.hosts.items() if at.greeted <= deliver.greeted and at.is_due(records.last)]
         due.sort(key=lambda host: (host in absent, host not in trips_s))
         quiet_s = max(0.0, min(timeouts.HOLD_S_A_HOST * len(due), timeouts.SPARE_SHARE * deliver.wait_s))
-        self.newest = Broadcast(self._context, records.last, quiet_s, self.orders.settings.silence_s)
+        self.newest = Broadcast(
+            self._context, records.last, quiet_s, self.orders.settings.silence_s, bidding_s
+        )
         self.newest.expect(due, absent)
         return self._send_in_steps(due, records, deliver.newest, quiet_s, trips_s)
 
