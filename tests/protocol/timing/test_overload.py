@@ -123,6 +123,24 @@ def test_homes_that_were_slow_to_bid_and_are_slow_to_answer_get_their_record_onc
     assert HOMES < sent[m.Commit] < 1.5 * HOMES
 
 
+@pytest.mark.slow
+def test_a_home_that_is_busy_with_many_records_is_not_sent_them_again_unless_they_were_lost():
+    street, copies = Street(homes=8, intervals=11, deadline_s=39.0), []
+    cluster = street.cluster
+
+    def cut_off_for_ten_intervals(receiver, commit):
+        if receiver.number != A_HOME:
+            return commit
+        if cluster.interval >= 10 and len(commit.records) > 1:
+            copies.append(commit)
+        return None if cluster.interval < 10 or (commit.records and len(copies) < 2) else commit
+
+    street.alter_by_receiver(LEADER, m.Commit, cut_off_for_ten_intervals)
+    street.delay(A_HOME, lambda _: 18.0 * (cluster.interval == 10 and len(copies) > 1), m.Acted)
+    assert street.play().device(A_HOME).next_interval == 11
+    assert len(copies) == 2
+
+
 def test_with_no_period_a_long_pass_takes_no_new_readings_of_the_homes_clocks():
     street, readings = Street(deadline_s=239.0), []
     setup = street.cluster.setup

@@ -32,6 +32,7 @@ from hushgrid.protocol.world import Membership
 
 BATCH = m.RECORDS_AT_ONCE
 _KEEPERS = 3
+_FEW_RECORDS = 8
 _HOSTS_IN_A_STEP = 128
 _HISTORY_FOR_AN_EMPTY_HOST = 288
 
@@ -49,6 +50,10 @@ class Standing:
     """The first interval whose record it has not been sent."""
     acted: int
     records_again: Resend = field(default_factory=Resend)
+    told_at: float = 0.0
+    """When it was last sent records that it was behind with."""
+    is_asked: bool = False
+    """Whether it has them. If it answers without them, they are sent again at once."""
     put_off_until: float = 0.0
     """It has not taken its records. If its clock is wrong, they seem to it to be from the future."""
     directory_again: Resend = field(default_factory=Resend)
@@ -168,6 +173,8 @@ class Delivery:
         if said.uptime_s < standing.said.uptime_s:
             return  # overtaken by a later one
         now, said_at = self._context.now(), self._note(host, said)
+        if standing.is_asked:
+            standing.is_asked, standing.records_again.due_at = False, now
         if said.next_interval <= standing.acted:
             rest_s = timeouts.WRONG_CLOCK_SHARE * (self._period_s or 0.0)
             standing.put_off_until = 0.0 if said.jump else now + rest_s  # a jump may have set it right
@@ -441,10 +448,15 @@ class Delivery:
     def _send_records(
         self, host: int, records: "_Records", first: int, newest: bool, after_damage: bool = False
     ) -> None:
-        standing = self.hosts[host]
-        standing.told = max(standing.told, records.last + 1)
-        standing.records_again.sent(self._context.now())
-        self._send(host, records.for_host(host)[first - records.first :], newest, after_damage)
+        """Many records take a host long. So until it has answered without them, a repeat only asks."""
+        standing, now = self.hosts[host], self._context.now()
+        standing.records_again.sent(now)
+        may_be_at_work = standing.told > records.last and standing.heard_at < standing.told_at
+        standing.is_asked = may_be_at_work and records.last - first >= _FEW_RECORDS
+        if standing.is_asked:
+            return self._send(host, [], False)
+        standing.told, standing.told_at = max(standing.told, records.last + 1), now
+        return self._send(host, records.for_host(host)[first - records.first :], newest, after_damage)
 
     def _send(self, host: int, bodies: list[bytes], newest: bool, after_damage: bool = False) -> None:
         self._context.send([Peer("host", host)], self._commit(host, bodies, newest, 0.0, after_damage))
