@@ -29,3 +29,60 @@ A concentrator also spent a quarter of its CPU on judging, every 50 ms, whether 
 - **No ask is repeated sooner than the last round of echoes took.** More than 32 late hosts are a queue, and become suspects only once they are absent.
 - **The first knock comes later in a large fleet.** A host is given up no later than before.
 - A host with no record does not ask for the head while it is in a pass.
+- **A crowd that was slow to bid has longer to answer its record,** by half of that time and at most 5 s. With no period, clocks are not read again.
+- **A host that was sent over eight records is asked before it is sent them again.** An independent test of the limits saw 600 homes get 2 MB each after a day's outage, where 0.3 MB was needed.
+
+No message has changed, so the swarm and older hosts need no change.
+
+## What it gained
+
+These are single runs of that command, timed from the gate to the commit. The rows add up, so **no change was timed by itself.** The first three had the sampler on.
+
+| | the first interval, in two passes | the second, in one |
+|---|---|---|
+| 34d21b08 | 121 s | 83 s |
+| few far hosts, later knocks, no questions for the head, and a first try at scouts | 91 s | not run to its end |
+| and rarer rounds, and scouts that have 1.5 s to answer | 86 s | 46 s |
+| 40b14437, with the rest of the crowd's rules, and the leader's wait for the missing of all cells | 58 s | 27 s |
+
+In the last run a third interval took 69 s in two passes. `check` was clean, and every healthy home took part. A home sent 12.5 messages in an interval of one pass, and 22 in one of two.
+
+The simulator counts each rule in `tests/protocol/timing/test_overload.py`:
+
+| | before | the test's limit |
+|---|---|---|
+| `Begin`s for 100 homes that are at work for 20 s | 202 | 110 |
+| `Begin`s for 100 homes whose trips were timed in a queue | 174 | 120 |
+| rounds of echoes in a wait of 14 s | 283 | 82 |
+| records for 30 homes that took 6 s to bid, and take 2 s to answer | 154 | 45 |
+
+## What failed
+
+- **Scouts that had only three ticks more than a round.** One process of homes lags behind the others, so the crowd broke up all the same.
+- **Rarer rounds alone.** The cell then sounded up to 15,000 neighbours a second in their place, since the last eighth of the crowd all became suspects.
+- **Spacing asks by the oldest round that is still out.** In an outage that left a host two asks. Only rounds that have come back count now.
+
+I had expected handshakes and logins to matter. After the start there were few, and nearly all were those of crashed homes.
+
+## What still stands in the way
+
+- **The bids take 17 to 24 s of a pass, with the cores full.** A home's process spends 9 ms on a pass, and a fifth or more of the machine goes to etcd, the coordinator and the launcher, which weigh more on four cores than on 22.
+- **The dead then cost up to 16 s more,** with the cores half idle. Their silence counts from the last bid of the queue, as [the rule](doubt.md) says it must.
+- On full cores most homes still ask for the masses, since the ratio's chains are slower than their 4.5 s. That is up to 2 messages a home, and a fix must change the swarm too.
+- Back to back, every queued home seems to have a slow disk, and is told of the gate.
+
+## The plain cost of a home
+
+We sampled a concentrator under the swarm, with 5,000 homes on the same cores. **Nothing was built, since the profile is flat.**
+
+| a concentrator | share |
+|---|---|
+| from the socket to the cell, and the cell's work on each message | 34% |
+| from the cell to the socket, of which sealing is a sixth | 18% |
+| verifying proofs | 6% |
+| planning | 6% |
+| reports to the leader | 4% |
+| the testbed's injected loss | 3% |
+
+No one function has over 4%. A native path for sessions would leave the cipher and TLS, and by these shares save under a fifth. A coordinator that runs 2,500 hosts itself
+spent 32% of its CPU on its health file, since it counts its hosts twice for each. That was left too.
