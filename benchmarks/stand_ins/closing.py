@@ -230,7 +230,7 @@ class Cell:
         membership: Any = SimpleNamespace(auditors=0, exchange_key_of=lambda _: bytes([9]) + bytes(31))
         self._absences.begin(fleet, 0, m.CellSettings(300.0, 240.0, 1.0, 2.0, 15.0, 120.0, 20))
         hosts: Any = self._absences, set(), lambda *_: None, lambda _: False
-        return CellPass(self._context, membership, Roster(fleet), setting, *hosts, self._times)
+        return CellPass(self._context, membership, Roster(fleet), setting, *hosts, self._times, 0)
 
     def at(self, time: float, call: Any, message: Any) -> None:
         heapq.heappush(self._events, (time, next(self._serial), call, message))

@@ -47,6 +47,14 @@ These are single runs of that command, timed from the gate to the commit. The ro
 
 In the last run a third interval took 69 s in two passes. `check` was clean, and every healthy home took part. A home sent 12.5 messages in an interval of one pass, and 22 in one of two.
 
+With the last two changes, 5,000 emulated homes and `--real-loss 0.03` took 30 s in two passes and 19 s in one. `check` was clean, every healthy home took part, and a home sent 12.2 messages.
+We did not time the old code with real loss. In the model (`python -m benchmarks.stand_ins.closing --cells 12 --intervals 1`), 40b14437 and the commit before it compare so:
+
+| | the median cell | echoes and their answers, for a home | healthy homes left out, of 30,000 |
+|---|---|---|---|
+| standard faults | 14.36 s, then 14.34 s | 12.8, then 7.2 | none |
+| `--trouble tcp` | 14.83 s, then 14.61 s | 20.3, then 8.9 | one, both before and after |
+
 The simulator counts each rule in `tests/protocol/timing/test_overload.py`:
 
 | | before | the test's limit |
