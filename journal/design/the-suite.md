@@ -61,6 +61,9 @@ tests within a process, on eight shared cores. No function of the simulator stan
 | The `slow` tests are a tenth of the cases and two thirds of the time. Workers steal by count, so a few were left with them at the end | Each worker begins with an even share of them | Not measured by itself |
 | A worker kept its etcd cluster to the end of the run, though only eight files use one. Over 12 minutes, mostly idle, one took half a core | It ends with its file | Up to four cores, by that figure |
 
+At bb538cf4, with 117 more cases, the halves took 982 s and 999 s, and the demo ended within them. That is one run, and other work shared the machine:
+each worker of the first half got about three quarters of a core. Their tests add up to 924 s a worker, and collection takes most of the rest, so little is lost at the end.
+
 **Not taken.** Collecting garbage takes 2.7%, and `fsync` 1%. Collection takes 35 s in each worker, half of it to rewrite assertions, but a cache has to be filled first, which takes as long.
 More workers were not tried again, since the tests with processes use one to two cores each, and the machine is full.
 
