@@ -8,6 +8,6 @@ Status: fixed
 
 **Cause.** Homes that an opened set lacks can't take part again, so the cell no longer counted them as missing.
 
-**Fix.** They weigh on the allowance of later passes until they have had the long wait. A cell that has moved between two passes does not know of them.
+**Fix.** They weigh on the allowance of later passes until they have had the long wait. That holds for a cell that has moved between two passes, too.
 
 **Test.** `test_a_second_pass_has_only_what_the_first_has_left_of_the_allowance`.

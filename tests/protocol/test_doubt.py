@@ -166,6 +166,14 @@ def test_a_home_that_is_at_work_has_the_long_wait_unless_it_falls_silent_for_goo
     assert watch.doubt_lasts_s() == wait_s
 
 
+@pytest.mark.parametrize(("shut_out", "wait_s"), [(8, 4), (9, 14)])
+def test_running_homes_that_another_node_left_out_of_an_earlier_pass_use_up_the_allowance(shut_out, wait_s):
+    watch = Watch()
+    watch.table.shut_out = {*range(100, 100 + shut_out)}
+    watch.lose(range(4))
+    assert watch.doubt_lasts_s() == wait_s
+
+
 def test_one_host_that_keeps_coming_back_holds_up_nothing_for_long():
     watch = Watch()
     watch.lose(range(5))

@@ -280,9 +280,11 @@ class Absences:
         return doubt.weigh((self._spent() | self._judged(missing)).values(), self._waits)
 
     def _spent(self) -> dict[int, Missing]:
-        rows = ((host, self._rows[host]) for host in self.shut_out & self._rows.keys())
-        let_go = self._judged(host for host, row in rows if row.is_out and not row.is_down)
-        return {host: each._replace(is_back=False) for host, each in let_go.items()}
+        """A host with no row is running. Another node has left it out, or it had no cover."""
+        rows, usual_s = self._rows, self._waits.usual_s
+        let_go = self._judged(host for host in self.shut_out & rows.keys() if not rows[host].is_down)
+        running = {host: Missing(usual_s, self._weights[host], 0.0) for host in self.shut_out - rows.keys()}
+        return running | {host: each._replace(is_back=False) for host, each in let_go.items()}
 
     def _judged(self, missing: Iterable[int]) -> dict[int, Missing]:
         """A host that it knows nothing of is in doubt."""
