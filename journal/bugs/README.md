@@ -801,6 +801,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [FD2](FD2-a-cell-that-was-cut-off-kept-its-doubts.md) | a cell that was cut off kept its doubts until the deadline | fixed |
 | [FD3](FD3-a-closed-connection-was-taken-for-a-death.md) | a closed connection was taken for a death | fixed |
 | [FD4](FD4-each-pass-had-the-whole-allowance.md) | each pass had the whole allowance | fixed |
+| [FD5](FD5-a-late-echo-passed-for-a-queue.md) | a late echo passed for a queue | fixed |
 
 ## Suspected, and tried without harm
 

@@ -46,6 +46,8 @@ class Echoes:
         """For how many more ticks each turnout has been vouched for."""
         self._took = dict.fromkeys(self._in_hand, 0)
         """By turnout: the ticks in which a round last reached it."""
+        self._timed = dict.fromkeys(self._in_hand, 0)
+        """The place of that round. An older one has been overtaken, so it was not in a queue."""
         self._has_news = False
 
     @property
@@ -87,7 +89,8 @@ class Echoes:
             echoed.missing.discard(host)
             if (reached := turnout(len(echoed.missing), echoed.drawn)) > echoed.reached:
                 echoed.reached, self._has_news = reached, True
-                self._took[reached] = self._tick - echoed.place
+                if echoed.place > self._timed[reached]:
+                    self._timed[reached], self._took[reached] = echoed.place, self._tick - echoed.place
                 self._back = max(self._back, echoed, key=lambda each: each.place)
                 held, rounds = self._in_hand[reached], _ROUNDS_IN_HAND if reached is Turnout.NEARLY_ALL else 1
                 self._in_hand[reached] = max(held, min(held + echoed.ticks, rounds * echoed.ticks))
