@@ -19,6 +19,8 @@ of one day, so one that restarted in the last seven hours lost its credit for go
   rightly. Its `check-credits.py` did not, so use the new one.
 - `settle` refuses a ledger that ends within an hour of a full receipt for that month. `--so-far` still gives a look.
 
+The same run at bb538cf4 credited all of its 1,189 homes with one record.
+
 **Still open.** Eight hours is slow. If outages hit over three intervals of one event so, the queue again outlasts a day. A larger field would be refused by every home
 of 0.4.0. A run could instead bridge the agents that acted in time, but the leader would need two old records for that, and knows only a hash.
 

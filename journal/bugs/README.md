@@ -12,6 +12,8 @@ They also list some faults that have no file here.
 |---|---|---|
 | [H4](H4-closing-the-route.md) | one home closes the route between two brokers | partly fixed |
 | [LM1](LM1-late-credits-trickle.md) | after an outage in a peak event, late credits take hours | partly fixed |
+| [LM2](LM2-a-days-records-go-out-one-by-one.md) | after a day's outage, the missed records take up to ten minutes | open |
+| [LM3](LM3-heavy-loss-moves-the-price.md) | with a fifth of all packets lost, the price can be wrong | open |
 | [H11](H11-auditor-put-back.md) | an auditor that is put back within an interval opens a second set | partly fixed |
 | [P9](P9-chosen-crowd.md) | an altered operator reads a home by choosing the crowd | partly fixed |
 | [P10](P10-other-prices.md) | an altered operator taught one home other prices | partly fixed |

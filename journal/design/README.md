@@ -227,6 +227,7 @@ today's core. For speed, start with [where the time goes at 400,000 homes](where
 | [The first runs of 400,000 homes](first-runs-of-400000.md) | From 11.7 s to 6.7 s, and how the limit was counted | |
 | [The first 60 intervals of 400,000 homes](sixty-intervals.md) | 4.9 s at the median on quieter machines, and homes on machines of their own | |
 | [Where the time goes at 400,000 homes](where-the-time-goes.md) | The main job at full size, beside the hardware's limit | |
+| [The limits of the system](limits-of-the-system.md) | Starved servers, thin lines, real loss, joins and long outages | |
 | [Three sites on real machines](three-real-sites.md) | The prepared pass on real machines at three sites | |
 | [A stock machine](stock-machine.md) | Debian's own Python and etcd | |
 | [The baseline](baseline.md) | The first version that cleared 50,000 homes | |
