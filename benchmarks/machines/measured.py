@@ -30,7 +30,6 @@ class Measured:
         if not (plan.field and endings):
             raise BadInput(f"{folder} was not played with --field, or not to its end")
         self.records = [*map(parse_record, endings[-1]["records"])]
-        summed_s = msgspec.json.decode((self._run.root / "summary.json").read_bytes())["clearing_s"]
         times = (msgspec.convert(each, IntervalTimes) for ending in endings for each in ending["times"])
         self.times = {each.interval: each for each in times}
         self.samples = {parcel.machine: parcel.samples for parcel in parcels if parcel.samples}
@@ -45,12 +44,16 @@ class Measured:
         self._crashed, self._stalled = defaultdict[int, set[int]](set), defaultdict[int, set[int]](set)
         for fault in read_lines(self._run.root / "faults.jsonl"):
             if "out_of_reach_s" not in fault:  # a home whose server failed is still healthy
-                hit = self._stalled if fault["kind"] == "slow_host" else self._crashed
+                is_only_slow = fault["kind"] == "slow_host" and "until" not in fault  # and not frozen
+                hit = self._stalled if is_only_slow else self._crashed
                 for interval in range(fault["interval"], fault.get("until", fault["interval"]) + 1):
                     hit[interval].update(fault["agents"])
         self.acts = cache(self._acts)
-        self.clearing_s = [max(s, self.acts(n)[1].max(initial=0)) for n, s in enumerate(summed_s)]
-        """Unlike the summary's, these wait for the homes whose servers failed too."""
+        self.clearing_s = [
+            self.acts(each.interval)[1].max(initial=each.committed_at - each.gate_closed_at)
+            for each in self.records
+        ]
+        """Unlike the summary's, these wait for homes whose servers failed, and not for frozen ones."""
 
     def role_of(self, name: str) -> str:
         role = name.rpartition("-")[0]
