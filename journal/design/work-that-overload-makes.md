@@ -47,6 +47,8 @@ These are single runs of that command, timed from the gate to the commit. The ro
 
 In the last run a third interval took 69 s in two passes. `check` was clean, and every healthy home took part. A home sent 12.5 messages in an interval of one pass, and 22 in one of two.
 
+**We have no fair comparison with 95b2a6c3.** Its one run here had a stale first interval, after 230 s, but shared its cores with a test suite. The run of 50,000 homes has yet to be made again.
+
 With the last two changes, 5,000 emulated homes and `--real-loss 0.03` took 30 s in two passes and 19 s in one. `check` was clean, every healthy home took part, and a home sent 12.2 messages.
 We did not time the old code with real loss. In the model (`python -m benchmarks.stand_ins.closing --cells 12 --intervals 1`), 40b14437 and the commit before it compare so:
 
