@@ -98,7 +98,7 @@ class Orders(BaseMessage, frozen=True, tag="Orders"):
     masses: Masses | None
     """For the newest record, until the cells have them."""
     prepare_at: Seconds | None
-    """The market's time from which the next interval is prepared. None if its gate has no time."""
+    """The market's time from which the next interval is prepared. None if it has no gate, or is too late."""
     moves: ByNumber[Count] = {}
     """By cell: how far it has been passed along the concentrators. It is kept for the next leader."""
     uptime_s: float = 0.0
