@@ -111,6 +111,7 @@ today's core. For speed, start with [where the time goes at 400,000 homes](where
 | [A leader that knows cells, and never homes](quiet-leader.md) | A leader whose work does not grow with the homes | |
 | [Where a cell runs, and what a failure costs](sites-and-failover.md) | Sites, first brokers and standbys | |
 | [The waits of a lost site](a-lost-site.md) | Which of them run side by side, and which remain | |
+| [Summing ahead](summing-ahead.md) | The waits of a fault side by side, and why 20 s is missed | |
 | [When the leader is the one that is cut off](handing-over.md) | When a leader makes way | |
 | [The broker: homes that only dial out](broker.md) | NATS, with sessions encrypted from end to end | in part, by [revoking-at-brokers.md](revoking-at-brokers.md) |
 | [Useless brokers, and idle traffic](useless-brokers.md) | Beacons in place of pings | |

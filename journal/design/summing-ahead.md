@@ -30,13 +30,23 @@ The tests are `tests/protocol/timing/test_summing_ahead.py`, `test_overdue_inter
 
 ## On real processes
 
-REAL
+These are single runs of `benchmarks.field --swarm --homes 5000 --cell-hosts 1250 --min-share 0.45`, on four shared cores, with the strike moved to 2 s after a gate.
+They give the seconds from the gate to the record. *Without* is the same code, near bb538cf4, with the first three changes switched off. `check` was clean in both.
+
+| seed 5104, and a period of 60 s | without | with |
+|---|---|---|
+| no fault, and two passes | 21.8 | 21.2 |
+| 40% of the homes freeze | **35.3** | **22.5** |
+| half of them start again 20 s before the next gate, and half 1 s after it | 16.0 | 16.4 |
+
+That return shows no gain, probably since no cell was still preparing when the second half came.
+An earlier draft lost the leader's site, with its processes frozen and their packets dropped. That interval took 34.5 s, and the next 14.4 s. It has no run to compare with.
 
 ## What stands in the way
 
 - **A lost site needs 12.5 s and then 14 s.** Silence counts only once the hosts can have changed brokers. The standard faults crash 2% of the homes in a clearing, and a third of the cells move.
   That is over the fleet's 0.5%, and no surviving broker saw those homes go. With the site's packets dropped, the route was sound only 18 s after the cut, since a few logins trickled in until then.
-- **An outage needs 3.5 s to find the crowd, 14 s of doubt, and a second pass,** since the price leaves its window. Nothing may be opened during the doubt, and a look needs three quarters of its homes.
+- **An outage needs 3.5 to 6 s to find the crowd, and then 14 s of doubt.** A second pass follows if the price leaves its window. Nothing may be opened during the doubt, and a look needs three quarters of its homes.
 - **A return lasts as long as the logins** of the homes that started before the gate, and 4 s more. Then come one preparation and the pass.
 - **If half of a cell goes,** few rounds of echoes count, and the cell found the crowd only after 13 s.
 
