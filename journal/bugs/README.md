@@ -804,6 +804,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [FD3](FD3-a-closed-connection-was-taken-for-a-death.md) | a closed connection was taken for a death | fixed |
 | [FD4](FD4-each-pass-had-the-whole-allowance.md) | each pass had the whole allowance | fixed |
 | [FD5](FD5-a-late-echo-passed-for-a-queue.md) | a late echo passed for a queue | fixed |
+| [FD6](FD6-one-outage-cost-a-home-its-longer-wait.md) | one outage cost a home its longer wait | fixed |
 
 ## Suspected, and tried without harm
 

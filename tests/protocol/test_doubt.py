@@ -192,6 +192,15 @@ def test_a_home_that_was_left_out_gets_longer_until_it_has_failed_the_longest_wa
     assert waits_s == [1.5, 4, 14, 1.5, 1.5]
 
 
+def test_one_long_outage_that_it_has_shared_does_not_cost_it_that():
+    watch = Watch()
+    watch.lose(range(100))
+    assert watch.doubt_lasts_s() == 14
+    watch.next_interval()
+    watch.lose([0])
+    assert watch.doubt_lasts_s() == 4
+
+
 def test_it_keeps_that_time_for_a_day_though_it_takes_part_meanwhile():
     watch, waits_s = Watch(), []
     watch.lose([0])

@@ -34,7 +34,7 @@ Debt = Literal["seeds", "pass", "echo"]
 _LARGEST_USUAL_RATING_KW = 100.0
 _LARGE_HOME = 10  # times the usual rating
 _NOT_HEALTHY = 3
-"""A host that has been left out so often, or after the long wait, gains no more time by that."""
+"""A host that has been left out so often, or has answered and not paid for the long wait, gains no time."""
 
 
 class _Misses(NamedTuple):
@@ -235,7 +235,7 @@ class Absences:
         for host in hosts:
             row = self._rows.setdefault(host, _Row(self._listened_s))
             if not row.is_out and (of_its_plan or not row.is_down):
-                row.misses = _NOT_HEALTHY if row.is_down else self._times_missed(host) + 1
+                row.misses = _NOT_HEALTHY if row.is_down and row.is_at_work else self._times_missed(host) + 1
             row.is_out = True
             if of_its_plan:
                 self.lost[host] += 1
