@@ -11,3 +11,5 @@ Status: fixed
 **Fix.** They weigh on the allowance of later passes until they have had the long wait. That holds for a cell that has moved between two passes, too.
 
 **Test.** `test_a_second_pass_has_only_what_the_first_has_left_of_the_allowance`.
+
+On real processes the second group now takes part. The first is still left out, as the rule allows, and moves that price by 0.8%. That is among [the known issues](../../README.md#known-issues).

@@ -1,5 +1,6 @@
 """A follower sends its hosts nothing, and still finds out which of them have died."""
 
+import time
 from contextlib import closing
 
 import pytest
@@ -54,8 +55,11 @@ def test_whoever_runs_a_cell_knows_which_hosts_have_hung_up_and_not_dialled_agai
         first, second = net.start(HOST_1), net.start(HOST_2)
         net.until(lambda: len(runner.events) == 2 and {*runner.links.brokers().values()} == {"up"})
         await_the_guards(net)
+        net.until(lambda: runner.links.route_to(0).sound_at > time.monotonic() - 1)
         first.vanish()
         second.vanish()
         net.until(lambda: runner.links.route_to(0).hung_up_at.keys() == {HOST_1.number, HOST_2.number})
         net.start(HOST_1)
         net.until(lambda: runner.links.route_to(0).hung_up_at.keys() == {HOST_2.number})
+        net.brokers[1].kill()
+        net.until(lambda: not runner.links.route_to(0).hung_up_at)

@@ -138,8 +138,10 @@ class Pairs:
                 self._tell(peer)
         for links in [*self._links.values()]:
             links.tick()
-        for pair in self._links:
-            self._check(pair).tick()
+        for pair, links in self._links.items():
+            (check := self._check(pair)).tick()
+            if links.whereabouts.hung_up_at and check.is_unsound():  # its hosts may have had nowhere to dial
+                links.whereabouts.hung_up_at.clear()
         for watch in self._watches.values():
             watch.tick(_WATCH_EVERY_S_A_PAIR * len(self._watches))
 

@@ -141,6 +141,11 @@ class RouteCheck:
     def misses_a_broker(self) -> bool:
         return self._returns.misses_a_broker(time.monotonic())
 
+    def is_unsound(self) -> bool:
+        """Asking this causes no probes."""
+        now = time.monotonic()
+        return self._returns.route(now).sound_at < now - ANSWER_S
+
     def tick(self) -> None:
         self._probe(_IDLE_PROBE_EVERY_S)
         for ear in self._ears:
