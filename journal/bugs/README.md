@@ -805,6 +805,7 @@ canaries and repair by [the prepared pass](../design/prepared-pass.md), and clai
 | [FD4](FD4-each-pass-had-the-whole-allowance.md) | each pass had the whole allowance | fixed |
 | [FD5](FD5-a-late-echo-passed-for-a-queue.md) | a late echo passed for a queue | fixed |
 | [FD6](FD6-one-outage-cost-a-home-its-longer-wait.md) | one outage cost a home its longer wait | fixed |
+| [FD7](FD7-lossy-lines-passed-for-a-crowd.md) | lossy lines passed for a crowd that had gone | fixed |
 
 ## Suspected, and tried without harm
 

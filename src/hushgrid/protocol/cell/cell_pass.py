@@ -247,9 +247,14 @@ class CellPass:
         return sorted(absent.keys() - in_doubt)
 
     def _waits_only_for_a_crowd(self, owing: set[int], absent: Set[int]) -> bool:
-        """A new plan without the crowd then fits in its wait, and needs none of its neighbours' keys."""
+        """A new plan without the crowd then fits in its wait, and needs none of its neighbours' keys.
+
+        Lossy lines lose as many echoes as a crowd does, so the same hosts must have stayed silent.
+        """
         has_lost_a_crowd = self._debtors.clock.crowd_s >= timeouts.CROWD_S and not self.setting.is_a_look
         if not (has_lost_a_crowd and owing and owing <= absent) or self._examination:
+            return False
+        if not is_a_crowd(len(owing | self._debtors.suspects), len(self.present)):
             return False
         return self._can_spare(owing) and not self._absences.expects_any(owing | self.missing)
 
