@@ -2,6 +2,7 @@
 
 import pytest
 
+from hushgrid.fleet.names import Peer
 from hushgrid.protocol import messages as m
 from tests.protocol.street import ALL_IN, GENERATORS, LEADER, Street
 from tests.protocol.support import play_until
@@ -37,3 +38,18 @@ def test_a_home_gets_the_records_of_a_long_outage_in_batches():
     street.cluster.kill(LEADER, down_s=60.0 * missed + 35)
     assert [status for status, _ in street.outcomes] == ["fresh", *["deadline"] * missed, "fresh"]
     assert sum(to == GENERATORS and bool(commit.records) for to, commit in sent) <= 5
+
+
+TOO_LATE_TO_READ = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a home that is too late to read its bids refuses"
+)
+
+
+@pytest.mark.parametrize("starved_s", [8.0, pytest.param(12.0, marks=TOO_LATE_TO_READ)])
+def test_homes_that_are_starved_across_the_gate_take_part(starved_s):
+    """The period is 40 s, so a home has 10 s to read its bids. The fleet is still answering then."""
+    street = Street(deadline_s=39.0)
+    play_until(street.cluster, 2.9)
+    for host, seconds in (10, starved_s - 3), (11, starved_s), (12, starved_s):
+        street.cluster.network.processes[Peer("host", host)].pause(seconds)
+    assert street.outcomes == [ALL_IN]
